@@ -11,7 +11,7 @@ use crate::{
     Order, Quote, RankedLine, Request, Response, derive_cash_openings, derive_limit_openings,
     derive_price_openings, derive_request_openings,
     messages::QuotedPrices,
-    ranking::{NetCost, compute_cash, open_scores, pad_scores},
+    ranking::{NetCost, compute_cash, compute_padding_value, open_scores, pad_scores},
 };
 
 /// A closed auction: the input of the rule, and the witness behind its decision.
@@ -75,7 +75,8 @@ impl Match<'_> {
         };
         let rival_count = terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER);
         if self.rivals.len() < rival_count {
-            pad_scores(&mut scores, rival_count, &terms.derive_padding_salt());
+            let value = compute_padding_value(side, scores[0].value);
+            pad_scores(&mut scores, rival_count, value, &terms.derive_padding_salt());
         }
         (side, scores)
     }

@@ -8,11 +8,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash, impl_redacted_debug};
-use vireo_protocol::{ChangeAction, Configuration, wire::encode};
+use vireo_protocol::{ChangeAction, Configuration, Header, wire::encode};
 
 use crate::{
     Asset, Date, Instrument, InstrumentId, MAX_ROLL_DAYS, Market, MarketError, MarketSpec, Member, MemberId,
-    PricePublication, ReferencePrice, RollSchedule, ScheduledRoll, TimeZone,
+    PricePublication, ROLL_OVERLAP_MS, ReferencePrice, RollSchedule, ScheduledRoll, TimeZone,
 };
 
 /// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 5,000 instruments.
@@ -140,6 +140,8 @@ pub struct SupersededTerms {
     pub instrument: Instrument,
     /// The latest settlement date of a trade under these terms.
     pub last_date: Date,
+    /// The ledger time of the update that replaced them.
+    pub superseded_at_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -305,6 +307,26 @@ impl Market {
         list_market_commitments(configuration).count() > self.history.updates.len()
     }
 
+    /// Returns each version of the listed `instrument` under which the block of `header` can have accepted a trade.
+    pub fn list_terms_in_force<'a>(
+        &'a self,
+        instrument: &'a Instrument,
+        configuration: &Configuration,
+        header: &'a Header,
+    ) -> impl Iterator<Item = &'a Instrument> + use<'a> {
+        let rules = (0..=header.change_count).rev().find_map(|revision| configuration.find_rules(revision));
+        // Without a date bound, an attempt that was signed before an update stays valid until it expires.
+        let has_date_bound = rules.is_some_and(|rules| rules.allows_date_bounds());
+        let overlap_ms = if has_date_bound { 0 } else { self.quote_timeout_ms + ROLL_OVERLAP_MS };
+        let superseded = self.history.superseded_terms.get(&instrument.id).into_iter().flatten();
+        let versions = superseded.map(|terms| (&terms.instrument, terms.superseded_at_ms));
+        let mut next_start_ms = 0;
+        versions.chain([(instrument, u64::MAX)]).filter_map(move |(terms, end_ms)| {
+            let start_ms = std::mem::replace(&mut next_start_ms, end_ms);
+            (start_ms..=end_ms.saturating_add(overlap_ms)).contains(&header.ledger_time_ms).then_some(terms)
+        })
+    }
+
     /// Returns the number of updates and scheduled rolls that this market has applied. All nodes apply them in one order.
     pub fn get_sequence(&self) -> u64 {
         self.get_update_count() + self.history.scheduled_rolls.len() as u64
@@ -346,7 +368,11 @@ impl Market {
         }
         spec.attach_calendar();
         for (previous, _) in self.instruments.iter().zip(&spec.instruments).filter(|(old, new)| old != new) {
-            let terms = SupersededTerms { instrument: previous.clone(), last_date: self.settlement_date };
+            let terms = SupersededTerms {
+                instrument: previous.clone(),
+                last_date: self.settlement_date,
+                superseded_at_ms: committed.ledger_time_ms,
+            };
             spec.history.superseded_terms.entry(previous.id.clone()).or_default().push(terms);
         }
         spec.history.updates.push(committed.clone());

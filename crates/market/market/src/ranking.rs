@@ -140,17 +140,26 @@ pub fn open_scores(
     Some((side, scores.collect::<Option<_>>()?))
 }
 
-/// Extends `scores`, of which the first is the winner's, to `rival_count` rivals with copies of the winner's value.
+/// Returns the worst score that an opening can hold within 2^64 of `winner_value`.
+///
+/// No package has that net cash, and a single line only at the highest or the lowest price that can be encoded. Its
+/// commitment therefore cannot be opened as a competitive quote.
+pub fn compute_padding_value(side: Side, winner_value: i128) -> i128 {
+    match side {
+        Side::Buy => winner_value.min(0) + i128::from(u64::MAX),
+        Side::Sell => winner_value - i128::from(u64::MAX),
+    }
+}
+
+/// Extends `scores`, of which the first is the winner's, to `rival_count` rivals with scores of `value`.
 ///
 /// A decision thus has one rival for each other named dealer, whether it declined, was late or quoted out of range.
 /// `salt` is unknown to the winning dealer, which could otherwise count the rivals within the limit.
-pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize, salt: &Secret) {
+pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize, value: i128, salt: &Secret) {
     let Some(&winner) = scores.first() else { return };
     for index in scores.len()..=rival_count {
-        scores.push(Opening {
-            blinding: salt.derive_blinding("vireo/padding-blinding", &(winner.blinding, index)),
-            ..winner
-        });
+        let blinding = salt.derive_blinding("vireo/padding-blinding", &(winner.blinding, index));
+        scores.push(Opening { value, blinding });
     }
 }
 

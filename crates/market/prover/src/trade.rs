@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, Opening, Relation, Secret, commit_all};
 use vireo_market::{
-    Auction, CurrencyValue, Match, RankedLine, Unmatched, messages::QuotedPrices, open_scores, pad_scores,
+    Auction, CurrencyValue, Match, RankedLine, Unmatched, compute_padding_value, messages::QuotedPrices,
+    open_scores, pad_scores,
 };
 use vireo_protocol::{
     Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_trade_digests,
@@ -29,10 +30,20 @@ impl RankingWitness {
         quotes: &[QuotedPrices],
         padding_salt: &Secret,
     ) -> Option<Self> {
-        let (side, mut scores) = open_scores(lines, currency_values, quotes)?;
-        pad_scores(&mut scores, decision.rivals.len(), padding_salt);
-        let (opened, witness) = rank_scores(decision.trade_digest, side, &scores, &commit_all(&scores));
-        (opened == *decision).then_some(witness)
+        let (side, quoted) = open_scores(lines, currency_values, quotes)?;
+        // Stored decisions may be padded with the winner's value.
+        [compute_padding_value(side, quoted[0].value), quoted[0].value].into_iter().find_map(|value| {
+            let mut scores = vec![quoted[0]];
+            pad_scores(&mut scores, decision.rivals.len(), value, padding_salt);
+            let is_padding =
+                |score: &Opening| scores[1..].iter().any(|padding| padding.blinding == score.blinding);
+            if quoted[1..].iter().any(is_padding) {
+                return None;
+            }
+            scores.get_mut(..quoted.len())?.copy_from_slice(&quoted);
+            let (opened, witness) = rank_scores(decision.trade_digest, side, &scores, &commit_all(&scores));
+            (opened == *decision).then_some(witness)
+        })
     }
 
     /// Appends the encoding of the winner's opening, and then of each rival's.

@@ -6,8 +6,12 @@
 //! ```
 //!
 //! A block's records repeat much of its submissions, so one frame for both stores those bytes once.
+//!
+//! An empty entry, the commit marker, follows each synced group of blocks. A log tells damage from a torn write only
+//! by a later entry, so without it the last group would be cut off if it were damaged.
 
 use std::{
+    ffi::OsString,
     io::{self, Read},
     path::{Path, PathBuf},
 };
@@ -80,6 +84,7 @@ pub struct ArchiveWriter {
     log: Log,
     compressor: zstd::bulk::Compressor<'static>,
     last_header: Option<Header>,
+    needs_commit_marker: bool,
     _directory_lock: DirectoryLock,
 }
 
@@ -87,7 +92,9 @@ impl ArchiveWriter {
     /// Opens the archive in `directory`, or creates one if that is absent or empty. It reads only the archive's end.
     pub fn open(directory: &Path, network_id: NetworkId) -> Result<Self, ArchiveError> {
         let directory_lock = lock_directory(directory)?;
-        if directory.read_dir().is_ok_and(|mut entries| entries.next().is_none()) {
+        let is_data = |name: OsString| name != "lost+found" && !name.as_encoded_bytes().starts_with(b".tmp");
+        let mut entries = directory.read_dir().map_err(FileError::from_io(directory))?;
+        if entries.all(|entry| entry.is_ok_and(|entry| !is_data(entry.file_name()))) {
             write_json(directory.join(FORMAT_FILE), &Format { version: FormatVersion, network_id })?;
         }
         check_format(directory, network_id)?;
@@ -96,8 +103,12 @@ impl ArchiveWriter {
             segment_bytes: SEGMENT_BYTES,
             first_recovered_position: find_tail_position(&directory)?,
         };
+        let mut needs_commit_marker = false;
         let log = Log::open_with(directory, options, |entry| {
-            last_entry = Some(entry);
+            needs_commit_marker = !entry.bytes.is_empty();
+            if needs_commit_marker {
+                last_entry = Some(entry);
+            }
             Ok::<_, LogError>(())
         })?;
         let last_block = last_entry.as_ref().map(decode_entry).transpose()?;
@@ -105,7 +116,14 @@ impl ArchiveWriter {
             zstd::bulk::Compressor::new(COMPRESSION_LEVEL).map_err(ArchiveError::Compression)?;
         compressor.window_log(WINDOW_LOG).map_err(ArchiveError::Compression)?;
         let last_header = last_block.map(|block| block.certified.certificate.header);
-        Ok(Self { network_id, log, compressor, last_header, _directory_lock: directory_lock })
+        Ok(Self {
+            network_id,
+            log,
+            compressor,
+            last_header,
+            needs_commit_marker,
+            _directory_lock: directory_lock,
+        })
     }
 
     /// Returns the last height that was appended, or 0.
@@ -122,12 +140,17 @@ impl ArchiveWriter {
         }
         let frame = self.compressor.compress(&encode(block)).map_err(ArchiveError::Compression)?;
         self.log.append(&frame, header.height)?;
-        self.last_header = Some(header);
+        (self.last_header, self.needs_commit_marker) = (Some(header), true);
         Ok(())
     }
 
     pub fn sync(&mut self) -> Result<(), ArchiveError> {
-        Ok(self.log.sync()?)
+        self.log.sync()?;
+        if std::mem::take(&mut self.needs_commit_marker) {
+            self.log.append(&[], self.get_height())?;
+            self.log.sync()?;
+        }
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, Secret, SignatureBatch, impl_redacted_debug};
 use vireo_market::{
-    CurrencyValue, Market, RankedLine,
+    CurrencyValue, Market, RankedLine, compute_padding_value,
     messages::{MatchNotice, QuotedPrices},
     open_scores,
 };
@@ -135,7 +135,7 @@ impl Disclosure {
             }
             Some(_) => return Err(DisclosureError::WrongFinalReceipt),
         };
-        let lines = self.open_lines(effects, market)?;
+        let lines = self.open_lines(effects, configuration, market)?;
         let quotes = match &self.auction {
             Some(auction) => {
                 auction.verify_decision(configuration, &effects.reference, claim_ranking)?;
@@ -147,7 +147,12 @@ impl Disclosure {
         Ok(DisclosedTrade { reference: effects.reference, mode, accepted, state, lines, quotes })
     }
 
-    fn open_lines(&self, effects: &TradeEffects, market: &Market) -> Result<Vec<TradeLine>, DisclosureError> {
+    fn open_lines(
+        &self,
+        effects: &TradeEffects,
+        configuration: &Configuration,
+        market: &Market,
+    ) -> Result<Vec<TradeLine>, DisclosureError> {
         let commitments =
             self.memo.list_openings().map(|(quantity, cash)| (quantity.commit(), cash.commit()));
         if effects.lines.is_empty()
@@ -158,7 +163,16 @@ impl Disclosure {
         let lines = effects.lines.iter().zip(&self.memo.lines);
         let lines: Vec<_> =
             lines.map(|(legs, amounts)| TradeLine::new(market, legs.assets, amounts)).collect();
-        match lines.iter().position(|line| line.pricing.is_none()) {
+        let has_valid_pricing = |line: &TradeLine| {
+            let Some((pricing, instrument)) = line.pricing.zip(market.get_instrument_by_assets(&line.assets))
+            else {
+                return false;
+            };
+            (market.list_terms_in_force(instrument, configuration, self.first_receipt.get_header())).any(
+                |terms| terms.compute_accrued(line.quantity, line.settlement_date) == Ok(pricing.accrued),
+            )
+        };
+        match lines.iter().position(|line| !has_valid_pricing(line)) {
             Some(index) => Err(DisclosureError::WrongPricing { line_number: index + 1 }),
             None => Ok(lines),
         }
@@ -215,6 +229,12 @@ impl CertifiedAuction {
             prices: if are_prices_certified { quote.prices.clone() } else { Vec::new() },
             score: score.value,
         };
-        Ok(self.quotes.iter().zip(scores).map(describe_quote).collect())
+        // A rival at the padding's value cannot be told from a dealer without a quote.
+        let padding_value = compute_padding_value(witness.side, witness.winner.value);
+        let quotes = self.quotes.iter().zip(scores).map(describe_quote).enumerate();
+        Ok(quotes
+            .filter(|(index, quote)| *index == 0 || quote.score != padding_value)
+            .map(|(_, quote)| quote)
+            .collect())
     }
 }

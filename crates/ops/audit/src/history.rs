@@ -25,6 +25,8 @@ pub enum HistoryError {
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the file ends within block {height} of {block_count}")]
     Truncated { height: u64, block_count: u64 },
+    #[error("the history has no block")]
+    Empty,
     #[error("the file continues after its last block")]
     TrailingBytes,
     #[error("block {height} has {byte_count} bytes, above the limit of {MAX_BLOCK_BYTES}")]
@@ -133,6 +135,9 @@ impl<R: Read> HistoryReader<R> {
         }
         if network_id != expected {
             return Err(HistoryError::WrongNetwork { expected, actual: network_id });
+        }
+        if block_count == 0 {
+            return Err(HistoryError::Empty);
         }
         Ok(Self { input, block_count, height: 0 })
     }

@@ -4,8 +4,10 @@ use vireo_audit::{
     CertifiedAuction, DisclosedTrade, Disclosure, DisclosureError, read_disclosure_file,
     write_disclosure_file,
 };
-use vireo_crypto::{Digest, Opening};
-use vireo_market::Auction;
+use vireo_crypto::{Digest, Opening, Secret};
+use vireo_market::{
+    Auction, CommittedUpdate, InstrumentKind, MarketChange, MarketUpdate, messages::QuotedPrices,
+};
 use vireo_mock_settlement::TestChain;
 use vireo_protocol::{Decision, Mode, Side, Submission};
 use vireo_prover::testing::{BOND_ID, FX_ID, TestNetwork, derive_test_key, derive_test_secret};
@@ -175,4 +177,103 @@ fn let_only_the_two_parties_disclose() {
     let dealer_disclosure = Disclosure::new(&create_viewer("dealer-1"), receipt.clone(), None).unwrap();
     assert_eq!(verify_disclosure(&chain, &dealer_disclosure).unwrap().quotes, []);
     assert_eq!(Disclosure::new(&create_viewer("dealer-0"), receipt, None), None);
+}
+
+/// Settles an order to three dealers of which one quotes.
+fn disclose_sole_quote(chain: &mut TestChain, side: Side) -> Disclosure {
+    let line = chain.network.create_line(BOND_ID, side, "1000000", Some("99.5"));
+    let draft = chain.network.create_order_draft("A1", vec![line], 3);
+    let auction = chain.network.create_auction(draft, &[&["99.5"]]);
+    disclose_auction(chain, auction, Mode::Proven)
+}
+
+/// Presents both padding scores of a sole quote's auction as quotes at the winning price.
+fn invent_quotes(disclosure: &mut Disclosure) -> &mut CertifiedAuction {
+    let auction = disclosure.auction.as_mut().unwrap();
+    let winner = auction.quotes[0].clone();
+    for index in 1..=2usize {
+        let blinding = auction
+            .padding_salt
+            .derive_blinding("vireo/padding-blinding", &(winner.score_blinding.unwrap(), index));
+        auction.quotes.push(QuotedPrices { score_blinding: Some(blinding), ..winner.clone() });
+    }
+    auction
+}
+
+/// Returns a disclosure whose decision is padded with the winning price, as stored ones may be.
+fn disclose_stored_padding(chain: &mut TestChain) -> Disclosure {
+    let mut disclosure = disclose_sole_quote(chain, Side::Buy);
+    let auction = invent_quotes(&mut disclosure);
+    let commit_quote =
+        |quote: QuotedPrices| Opening::new(quote.prices[0], quote.score_blinding.unwrap()).commit();
+    let mut rivals: Vec<_> = auction.quotes.drain(1..).map(commit_quote).collect();
+    rivals.sort();
+    let decision = Decision { rivals, ..auction.decision.decision.clone() };
+    let certified = chain.network.certify_decisions(0, vec![decision]).remove(0);
+    (auction.certificate, auction.decision) = ((*certified.certificate).clone(), certified.proved);
+    disclosure
+}
+
+#[test]
+fn refuse_padding_that_is_presented_as_losing_quotes() {
+    for side in [Side::Buy, Side::Sell] {
+        let mut chain = TestChain::new(TestNetwork::default());
+        let mut disclosure = disclose_sole_quote(&mut chain, side);
+        assert_eq!(verify_disclosure(&chain, &disclosure).unwrap().quotes.len(), 1);
+        invent_quotes(&mut disclosure);
+        assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::WrongQuotes));
+        disclosure.auction.as_mut().unwrap().padding_salt = Secret::from_bytes([9; 32]);
+        assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::WrongQuotes));
+    }
+}
+
+#[test]
+fn open_a_stored_decision_that_is_padded_with_the_winning_price() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let mut disclosure = disclose_stored_padding(&mut chain);
+    assert_eq!(verify_disclosure(&chain, &disclosure).unwrap().quotes.len(), 1);
+    invent_quotes(&mut disclosure);
+    assert_eq!(verify_disclosure(&chain, &disclosure), Err(DisclosureError::WrongQuotes));
+}
+
+#[test]
+#[should_panic(expected = "invented quotes verify")]
+fn refuse_invented_ties_in_a_stored_decision_under_another_salt() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let mut disclosure = disclose_stored_padding(&mut chain);
+    invent_quotes(&mut disclosure).padding_salt = Secret::from_bytes([9; 32]);
+    assert!(verify_disclosure(&chain, &disclosure).is_err(), "invented quotes verify");
+}
+
+#[test]
+fn accept_only_the_price_under_the_terms_at_the_time_of_the_trade() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let original = Disclosure { auction: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
+    let previous = chain.network.market.get_instrument(&BOND_ID.parse().unwrap()).unwrap().clone();
+    let (mut instrument, mut altered) = (previous.clone(), original.clone());
+    let InstrumentKind::Bond(bond) = &mut instrument.kind else { panic!("expected a bond") };
+    bond.coupon_percent = "9".parse().unwrap();
+    let line = &mut altered.memo.lines[0];
+    let accrued = instrument.compute_accrued(line.quantity, line.settlement_date).unwrap();
+    line.price = (line.cash - accrued.cast_unsigned()) * (1_000_000_000_000 / line.quantity);
+
+    let changes = vec![MarketChange::CorrectInstrument { previous, instrument }];
+    let trade_time_ms = original.first_receipt.get_header().ledger_time_ms;
+    for (ledger_time_ms, expected) in [(trade_time_ms + 1, [true, false]), (trade_time_ms - 1, [false, true])]
+    {
+        let update = MarketUpdate { salt: Digest::default(), changes: changes.clone() };
+        let market = chain.network.market.apply_update(&CommittedUpdate { ledger_time_ms, update });
+        let is_valid =
+            |disclosure: &Disclosure| disclosure.verify(&chain.network.configuration, &market).is_ok();
+        assert_eq!([&original, &altered].map(is_valid), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "an altered price verifies")]
+fn refuse_a_price_that_is_altered_within_the_rounding_of_its_cash() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let mut disclosure = Disclosure { auction: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
+    disclosure.memo.lines[0].price += 1;
+    assert!(verify_disclosure(&chain, &disclosure).is_err(), "an altered price verifies");
 }

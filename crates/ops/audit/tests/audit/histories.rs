@@ -243,7 +243,8 @@ fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_exten
     drop(writer);
     let path = directory.path().join("blocks/0000000000.segment");
     let mut bytes = std::fs::read(&path).unwrap();
-    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 5);
+    // A crash within the block's write precedes its commit marker, which has 28 bytes.
+    bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() - 28 - 5);
     std::fs::write(path, bytes).unwrap();
 
     let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
@@ -264,4 +265,45 @@ fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_exten
     assert_eq!(blocks, history.blocks);
     let other_network = ArchiveReader::open(directory.path(), vireo_protocol::NetworkId([1; 32]));
     assert!(matches!(other_network, Err(ArchiveError::WrongNetwork { .. })));
+}
+
+#[test]
+fn refuse_an_archive_whose_last_sync_is_damaged_and_leave_it_unchanged() {
+    let (history, directory) = (History::with_trading_day(), tempfile::tempdir().unwrap());
+    let network_id = *history.chain.network.configuration.get_network_id();
+    let mut writer = ArchiveWriter::open(directory.path(), network_id).unwrap();
+    history.blocks.iter().for_each(|block| writer.append_block(block).unwrap());
+    writer.sync().unwrap();
+    drop(writer);
+    let path = directory.path().join("blocks/0000000000.segment");
+    let bytes = std::fs::read(&path).unwrap();
+    let end_offset = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    for offset in [20, end_offset / 2, end_offset - 40] {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1;
+        std::fs::write(&path, &damaged).unwrap();
+        assert!(matches!(ArchiveReader::open(directory.path(), network_id), Err(ArchiveError::Log(_))));
+        assert!(matches!(ArchiveWriter::open(directory.path(), network_id), Err(ArchiveError::Log(_))));
+        assert!(std::fs::read(&path).unwrap() == damaged, "offset={offset}");
+    }
+}
+
+#[test]
+fn create_an_archive_beside_a_temporary_file_but_not_beside_other_data() {
+    let (directory, network_id) = (tempfile::tempdir().unwrap(), vireo_protocol::NetworkId([1; 32]));
+    for name in [".tmpA1b2C3", "lost+found", "notes.txt"] {
+        std::fs::write(directory.path().join(name), "").unwrap();
+    }
+    assert!(matches!(ArchiveWriter::open(directory.path(), network_id), Err(ArchiveError::NotAnArchive(_))));
+    std::fs::remove_file(directory.path().join("notes.txt")).unwrap();
+    assert_eq!(ArchiveWriter::open(directory.path(), network_id).unwrap().get_height(), 0);
+}
+
+#[test]
+fn refuse_a_history_without_blocks() {
+    let history = History::new();
+    assert_eq!(
+        history.audit_file(&history.encode_file()).unwrap_err().to_string(),
+        "the history has no block"
+    );
 }
