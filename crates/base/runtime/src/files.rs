@@ -28,6 +28,8 @@ pub enum FileError {
     InsecureMode { path: PathBuf, mode: u32 },
     #[error("{path} is in use by another process")]
     Locked { path: PathBuf },
+    #[error("{path} already exists")]
+    AlreadyExists { path: PathBuf },
 }
 
 impl FileError {
@@ -101,9 +103,42 @@ pub fn write_private_file(path: impl AsRef<Path>, content: &[u8]) -> Result<(), 
     write_atomically(path, content, SECRET_FILE_MODE).map(drop).map_err(FileError::from_io(path))
 }
 
-/// Writes `secret` as 64 hexadecimal digits, in a file of mode 0600.
+/// Like [`write_private_file`], but fails if `path` exists. Of concurrent callers, exactly one succeeds.
+pub fn create_private_file(path: impl AsRef<Path>, content: &[u8]) -> Result<(), FileError> {
+    let path = path.as_ref();
+    let create_file = || {
+        write_temporary_file(path, content, SECRET_FILE_MODE)?.persist_noclobber(path)?;
+        sync_directory(get_parent_directory(path))
+    };
+    create_file().map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists => FileError::AlreadyExists { path: path.to_owned() },
+        _ => FileError::from_io(path)(error),
+    })
+}
+
+/// Returns where the share of key generation `label` goes, beside `key_share_file`.
+pub fn get_renewal_path(key_share_file: &Path, label: u64) -> PathBuf {
+    key_share_file.with_added_extension(label.to_string())
+}
+
+/// Returns each label whose [`get_renewal_path`] exists, in ascending order.
+pub fn list_renewal_labels(key_share_file: &Path) -> Result<Vec<u64>, FileError> {
+    let (directory, mut labels) = (get_parent_directory(key_share_file), Vec::new());
+    for entry in directory.read_dir().map_err(FileError::from_io(directory))? {
+        let path = entry.map_err(FileError::from_io(directory))?.path();
+        let label = path.extension().and_then(|extension| extension.to_str()?.parse().ok());
+        labels.extend(
+            label.filter(|&label| get_renewal_path(key_share_file, label).file_name() == path.file_name()),
+        );
+    }
+    labels.sort_unstable();
+    Ok(labels)
+}
+
+/// Writes `secret` as 64 hexadecimal digits, in a new file of mode 0600. It never replaces a file.
 pub fn write_key_file(path: impl AsRef<Path>, secret: &Secret) -> Result<(), FileError> {
-    write_text(path.as_ref(), io::Result::Ok(hex::encode(secret.expose_bytes())), SECRET_FILE_MODE)
+    let digits = Zeroizing::new(hex::encode(secret.expose_bytes()));
+    create_private_file(path, &Zeroizing::new([digits.as_bytes(), b"\n"].concat()))
 }
 
 /// An exclusive lock on a directory. It is released on drop, and when the process dies.
@@ -173,12 +208,17 @@ fn write_text(path: &Path, text: Result<String, impl ToString>, mode: u32) -> Re
 
 /// Replaces `path` durably, and returns the file open for reading and writing.
 pub(crate) fn write_atomically(path: &Path, content: &[u8], mode: u32) -> io::Result<File> {
+    let file = write_temporary_file(path, content, mode)?.persist(path)?;
+    sync_directory(get_parent_directory(path))?;
+    Ok(file)
+}
+
+/// Returns a synced file with `content` in the directory of `path`. Its name starts with a dot.
+fn write_temporary_file(path: &Path, content: &[u8], mode: u32) -> io::Result<tempfile::NamedTempFile> {
     let directory = get_parent_directory(path);
     let mut file =
         tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
     file.write_all(content)?;
     file.as_file().sync_all()?;
-    let file = file.persist(path)?;
-    sync_directory(directory)?;
     Ok(file)
 }

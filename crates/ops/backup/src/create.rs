@@ -19,7 +19,7 @@ use crate::{
     BackupFile, Manifest,
     error::{BackupError, Result},
     keys::list_key_files,
-    manifest::DATA_DIRECTORY,
+    manifest::{DATA_DIRECTORY, get_log_path},
 };
 
 /// The settlement node's tables refer to its logs, so they are copied first.
@@ -62,8 +62,10 @@ impl Copier<'_> {
 
     /// Returns the inode of each file below `directory`.
     fn list_inodes(&self, directory: &Path) -> Result<BTreeMap<PathBuf, u64>> {
-        let entries =
-            WalkDir::new(directory).into_iter().filter_entry(|entry| self.is_included(entry.path()));
+        let entries = WalkDir::new(directory)
+            .follow_links(true)
+            .into_iter()
+            .filter_entry(|entry| self.is_included(entry.path()));
         let mut inodes = BTreeMap::new();
         for entry in entries {
             let entry = entry.map_err(|error| BackupError::from_io(directory)(error.into()))?;
@@ -136,7 +138,8 @@ impl Copier<'_> {
 
 fn open_if_present(path: &Path) -> Result<Option<File>> {
     match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        // A node deletes its files, but a link without a target is data that cannot be reached.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => Ok(None),
         result => result.map(Some).map_err(BackupError::from_io(path)),
     }
 }
@@ -164,7 +167,7 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
     let mut staging = staging.map_err(&output_error)?;
 
     let tables_directory = source.join(TABLES_PATH);
-    let key_paths = list_key_files(config).filter_map(|(_, path)| fs::canonicalize(path).ok());
+    let key_paths = list_key_files(config)?.into_iter().filter_map(|(_, path)| fs::canonicalize(path).ok());
     let excluded_paths =
         list_excluded_paths(config.role).iter().map(|path| source.join(path)).chain(key_paths);
     let mut copier = Copier {
@@ -177,10 +180,15 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
         copier.copy_tables(&tables_directory)?;
     }
     copier.excluded_paths.push(tables_directory);
+    // A node prunes an entry of its log once an archive has it, so the archives are copied after the log.
+    let log_directory = source.join(get_log_path(config.role));
+    copier.copy_directory(&log_directory)?;
+    copier.excluded_paths.push(log_directory);
     copier.copy_directory(&source)?;
 
     let (name, role, node_key) = (config.name.clone(), config.role, signing_key.get_public_key());
     let manifest = Manifest { name, role, node_key, network_id, started_at_ms, files: copier.files };
+    manifest.check_log(&source)?;
     manifest.write(staging.path(), &signing_key)?;
     fs::rename(staging.path(), &output_path).and_then(|()| sync_directory(&parent)).map_err(&output_error)?;
     staging.disable_cleanup(true);

@@ -21,6 +21,10 @@ pub enum BackupError {
     InsideDataDirectory(PathBuf),
     #[error("data_directory {0} is not empty; move its content aside, since it may be newer than the backup")]
     NotEmpty(PathBuf),
+    #[error(
+        "{0} has no log segment, so it is not the data of a node that has run; check that its volume is mounted"
+    )]
+    MissingLog(PathBuf),
     #[error("the files in {0} kept changing during every attempt to open them all")]
     Unstable(PathBuf),
     #[error("{path} has format version {actual}, expected {expected}")]

@@ -1,12 +1,18 @@
 //! A node's secret files in one file, encrypted with AES-256-GCM-SIV under a random wrapping key.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, aead::Aead};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Secret;
 use vireo_protocol::wire::encode;
-use vireo_runtime::{NodeConfig, create_private_directory, read_bytes, write_private_file};
+use vireo_runtime::{
+    NodeConfig, create_private_directory, create_private_file, get_renewal_path, list_renewal_labels,
+    read_bytes,
+};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -18,6 +24,8 @@ const MAGIC: [u8; 8] = *b"vireokey";
 const VERSION: u32 = 1;
 /// The venue lists go with the members file, since a gateway that lacks them would use any venue.
 const VENUES_FIELD: &str = "venue lists";
+/// Precedes the label of a renewed key share.
+const RENEWAL_FIELD_PREFIX: &str = "key_share_file.";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyBackup {
@@ -32,7 +40,27 @@ struct KeyBackup {
 type KeyFiles = Vec<(String, Vec<u8>)>;
 
 /// Returns the field and the path of each secret file of the node.
-pub(crate) fn list_key_files(config: &NodeConfig) -> impl Iterator<Item = (&'static str, &Path)> {
+pub(crate) fn list_key_files(config: &NodeConfig) -> Result<Vec<(String, PathBuf)>> {
+    let mut files = Vec::from_iter(
+        list_configured_files(config).map(|(field, path)| (field.to_owned(), path.to_owned())),
+    );
+    if let Some(first_path) = &config.key_share_file {
+        let labels = list_renewal_labels(first_path)?;
+        // An operator may delete a superseded share.
+        files.retain(|(_, path)| path != first_path || labels.is_empty() || path.symlink_metadata().is_ok());
+        let describe_renewal =
+            |label| (format!("{RENEWAL_FIELD_PREFIX}{label}"), get_renewal_path(first_path, label));
+        files.extend(labels.into_iter().map(describe_renewal));
+    }
+    Ok(files)
+}
+
+fn find_renewed_share(config: &NodeConfig, field: &str) -> Option<PathBuf> {
+    let label = field.strip_prefix(RENEWAL_FIELD_PREFIX)?.parse().ok()?;
+    Some(get_renewal_path(config.key_share_file.as_ref()?, label))
+}
+
+fn list_configured_files(config: &NodeConfig) -> impl Iterator<Item = (&'static str, &Path)> {
     let fields = [
         ("key_file", Some(&config.key_file)),
         ("key_share_file", config.key_share_file.as_ref()),
@@ -61,7 +89,7 @@ pub fn export_keys(config: &NodeConfig, wrapping_key: &Secret, output_file: &Pat
         return Err(BackupError::AlreadyExists(output_file.to_owned()));
     }
     let mut files = Zeroizing::new(KeyFiles::new());
-    let node_files = list_key_files(config).map(|(field, path)| (field.to_owned(), path.to_owned()));
+    let node_files = list_key_files(config)?.into_iter();
     let venues_file =
         config.get_venues_file().filter(|path| path.exists()).map(|path| (VENUES_FIELD.to_owned(), path));
     for (field, path) in node_files.chain(venues_file).chain(list_command_keys(config)?) {
@@ -71,7 +99,7 @@ pub fn export_keys(config: &NodeConfig, wrapping_key: &Secret, output_file: &Pat
     let ciphertext = (create_cipher(wrapping_key)
         .encrypt(&nonce.into(), &Zeroizing::new(encode(&*files))[..]))
     .expect("the keys are below 64 GiB");
-    write_private_file(
+    create_private_file(
         output_file,
         &encode(&KeyBackup { magic: MAGIC, version: VERSION, nonce, ciphertext }),
     )?;
@@ -100,8 +128,9 @@ pub fn import_keys(config: &NodeConfig, wrapping_key: &Secret, backup_file: &Pat
     let (files, mut absent_files) = (decrypt_keys(wrapping_key, backup_file)?, Vec::new());
     for (field, content) in files.iter() {
         let node_file =
-            list_key_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
+            list_configured_files(config).find(|(other, _)| other == field).map(|(_, path)| path.to_owned());
         let path = (node_file.or_else(|| find_command_key(config, field)))
+            .or_else(|| find_renewed_share(config, field))
             .or_else(|| config.get_venues_file().filter(|_| field == VENUES_FIELD))
             .ok_or_else(|| BackupError::MissingField(field.clone()))?;
         match fs::read(&path).map(Zeroizing::new) {
@@ -114,7 +143,7 @@ pub fn import_keys(config: &NodeConfig, wrapping_key: &Secret, backup_file: &Pat
     for (path, content) in absent_files {
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         parent.map_or(Ok(()), create_private_directory).map_err(BackupError::from_io(&path))?;
-        write_private_file(path, content)?;
+        create_private_file(path, content)?;
     }
     Ok(describe_files(&files))
 }

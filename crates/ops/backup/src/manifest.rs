@@ -15,7 +15,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
 use vireo_protocol::NetworkId;
-use vireo_runtime::{FormatVersion, Role, create_private_directory, read_json, sync_directory, write_json};
+use vireo_runtime::{
+    FormatVersion, Role, create_private_directory, is_segment_path, read_json, sync_directory, write_json,
+};
 
 use crate::error::{BackupError, Result};
 
@@ -48,7 +50,20 @@ struct SignedManifest<M> {
     manifest: M,
 }
 
+/// Returns the log that every node of `role` creates at its first start, within its data directory.
+pub(crate) fn get_log_path(role: Role) -> &'static Path {
+    Path::new(if role == Role::Settlement { "ledger/log" } else { "log" })
+}
+
 impl Manifest {
+    /// Refuses a copy of `data_directory` that lacks the node's log.
+    pub(crate) fn check_log(&self, data_directory: &Path) -> Result<()> {
+        let log_path = get_log_path(self.role);
+        let has_log =
+            self.files.iter().any(|file| file.path.starts_with(log_path) && is_segment_path(&file.path));
+        if has_log { Ok(()) } else { Err(BackupError::MissingLog(data_directory.join(log_path))) }
+    }
+
     pub fn count_bytes(&self) -> u64 {
         self.files.iter().map(|file| file.byte_count).sum()
     }
@@ -70,6 +85,7 @@ impl Manifest {
         if manifest.node_key.verify(&manifest.compute_digest(), &signature).is_err() {
             return Err(BackupError::InvalidSignature(path));
         }
+        manifest.check_log(&directory.join(DATA_DIRECTORY))?;
         let is_inside =
             |path: &Path| path.components().all(|component| matches!(component, Component::Normal(_)));
         match manifest.files.iter().find(|file| !is_inside(&file.path)) {

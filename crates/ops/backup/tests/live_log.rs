@@ -1,12 +1,13 @@
-//! Backups of a log that another thread extends and prunes meanwhile.
+//! Backups of a node's keys, and of a log that another thread extends and prunes meanwhile.
 
 use std::{
+    os::unix::fs::symlink,
     path::Path,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
 };
 
-use vireo_backup::{BackupError, StagedRestore, create_backup};
+use vireo_backup::{BackupError, StagedRestore, create_backup, export_keys, import_keys};
 use vireo_crypto::Secret;
 use vireo_protocol::{Configuration, Parameters};
 use vireo_prover::testing::create_genesis_spec;
@@ -86,4 +87,59 @@ fn refuse_a_damaged_log_and_an_output_inside_the_data_directory() {
     std::fs::write(path, bytes).unwrap();
     assert!(matches!(create_backup(&config, &backup), Err(BackupError::Log(LogError::Corrupt { .. }))));
     assert!(!backup.exists());
+}
+
+#[test]
+fn refuse_a_data_directory_without_a_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));
+    assert!(create_backup(&config, &backup).unwrap_err().to_string().contains("has no log segment"));
+    assert!(!backup.exists());
+}
+
+#[test]
+fn copy_a_linked_segment_and_refuse_a_link_without_a_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));
+    let (mut log, _) = open_log(&config.data_directory);
+    log.append(&[1], 7).and_then(|_| log.sync()).unwrap();
+    let (segment, target) =
+        (config.data_directory.join("log/0000000000.segment"), directory.path().join("moved"));
+    std::fs::rename(&segment, &target).and_then(|()| symlink(&target, &segment)).unwrap();
+    create_backup(&config, &backup).unwrap();
+    assert_eq!(open_log(&backup.join("data")).1, [7]);
+
+    symlink(directory.path().join("unmounted"), config.data_directory.join("drop-copy")).unwrap();
+    let result = create_backup(&config, &directory.path().join("second"));
+    assert!(matches!(result, Err(BackupError::Io { path, .. }) if path.ends_with("drop-copy")));
+}
+
+#[test]
+fn copy_the_log_before_the_archive_that_receives_its_pruned_entries() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_config(directory.path());
+    let log_paths = ["log", "drop-copy/0000000001"].map(Path::new);
+    log_paths.iter().for_each(|path| drop(Log::open(config.data_directory.join(path)).unwrap()));
+    // The manifest lists the files in the order in which they were copied.
+    let manifest = create_backup(&config, &directory.path().join("backup")).unwrap();
+    assert_eq!(Vec::from_iter(manifest.files.iter().map(|file| file.path.parent().unwrap())), log_paths);
+}
+
+#[test]
+fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
+    for names in [&["share.json", "share.json.1", "share.json.12"][..], &["share.json.2"]] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config = create_config(directory.path());
+        config.key_share_file = Some(config.data_directory.join("share.json"));
+        let get_path = |name| config.data_directory.join(name);
+        names.iter().for_each(|name| std::fs::write(get_path(name), name).unwrap());
+        let (wrapping_key, export) = (Secret::from_bytes([2; 32]), directory.path().join("node.keys"));
+        export_keys(&config, &wrapping_key, &export).unwrap();
+        names.iter().for_each(|name| std::fs::remove_file(get_path(name)).unwrap());
+        import_keys(&config, &wrapping_key, &export).unwrap();
+        names.iter().for_each(|name| assert_eq!(std::fs::read_to_string(get_path(name)).unwrap(), *name));
+
+        open_log(&config.data_directory);
+        assert_eq!(create_backup(&config, &directory.path().join("backup")).unwrap().files.len(), 1);
+    }
 }

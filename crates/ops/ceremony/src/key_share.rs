@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use vireo_crypto::SigningKey;
 use vireo_genesis::{CeremonyError, GroupKeyAttestation, NodeDescriptor, Signed, split_address};
-use vireo_instruction::{KeyGenerationConfig, KeyShare, run_key_generation};
+use vireo_instruction::{KeyGenerationConfig, run_key_generation};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
-use vireo_runtime::{NodeConfig, Role};
+use vireo_runtime::{NodeConfig, Role, get_renewal_path};
 
 /// Generates a key share with the other members of `quorum`, which is in the plan's order, and writes it to the
 /// node's `key_share_file`. Returns this member's attestation of the group key.
@@ -65,7 +65,7 @@ pub async fn renew_key_share(
         }
     }
     if let Some(first_path) = config.key_share_file.clone().filter(|path| path.exists()) {
-        let mut paths = (1..).map(|label| KeyShare::get_renewal_path(&first_path, label));
+        let mut paths = (1..).map(|label| get_renewal_path(&first_path, label));
         config.key_share_file = paths.find(|path| !path.exists());
     }
     generate_key_share(&config, &quorum, timeout).await

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_backup::{Manifest, StagedRestore, create_backup, export_keys, import_keys, verify_backup};
 use vireo_crypto::Secret;
-use vireo_runtime::{NodeConfig, Role, raise_open_file_limit, read_key_file};
+use vireo_runtime::{FileError, NodeConfig, Role, raise_open_file_limit, read_key_file, write_key_file};
 use vireo_store::Store;
 
 use crate::output::{check_absent, print_json, print_text};
@@ -42,7 +42,7 @@ pub enum BackupCommand {
         #[arg(long = "json")]
         is_json: bool,
     },
-    /// Encrypt a node's key, key share, member seeds and TLS key into one file
+    /// Encrypt a node's key, key shares, member seeds and TLS key into one file
     ExportKeys {
         #[command(flatten)]
         node: NodeArgument,
@@ -127,8 +127,12 @@ fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: Prep
 /// Reads the key file at `path`, which it first creates with a random key if it is absent.
 pub fn read_or_create_key(path: &Path) -> Result<Secret> {
     if path.symlink_metadata().is_err() {
-        vireo_runtime::write_key_file(path, &Secret::generate(&mut rand::rng()))?;
-        eprintln!("Created the key file {}.", path.display());
+        match write_key_file(path, &Secret::generate(&mut rand::rng())) {
+            Ok(()) => eprintln!("Created the key file {}.", path.display()),
+            // A concurrent command has created it.
+            Err(FileError::AlreadyExists { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
     Ok(read_key_file(path)?)
 }
@@ -153,4 +157,27 @@ fn print_manifest(action: &str, manifest: &Manifest, is_json: bool) -> Result<()
         "{action} the backup of {name} from {time}: {file_count} files, {byte_count} bytes, signed by {node_key}."
     );
     if is_json { print_json(&json) } else { print_text(&text) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Barrier, thread};
+
+    use super::*;
+
+    #[test]
+    fn give_concurrent_commands_the_key_that_the_file_keeps() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(8));
+        let path = directory.path().join("wrapping.key");
+        let read_key = || {
+            barrier.wait();
+            *read_or_create_key(&path).unwrap().expose_bytes()
+        };
+        let keys = thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(read_key)).map(|thread| thread.join().unwrap())
+        });
+        let replacement = write_key_file(&path, &Secret::from_bytes([1; 32]));
+        assert_eq!(keys, [*read_key_file(&path).unwrap().expose_bytes(); 8]);
+        assert!(replacement.is_err());
+    }
 }

@@ -1,9 +1,6 @@
 //! One member's share of a quorum's FROST key, and its file.
 
-use std::{
-    fs, io,
-    path::{Path, PathBuf},
-};
+use std::path::Path;
 
 use frost_ed25519::{
     Identifier,
@@ -14,7 +11,9 @@ use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
-use vireo_runtime::{FileError, FormatVersion, read_secret_json, write_secret_json};
+use vireo_runtime::{
+    FileError, FormatVersion, get_renewal_path, list_renewal_labels, read_secret_json, write_secret_json,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,23 +52,12 @@ impl KeyShare {
         Ok(share)
     }
 
-    /// Returns where the share of key generation `label` goes, beside `key_share_file`.
-    pub fn get_renewal_path(key_share_file: &Path, label: u64) -> PathBuf {
-        key_share_file.with_added_extension(label.to_string())
-    }
-
-    /// Returns the share in `key_share_file` if that exists, and those at each [`Self::get_renewal_path`].
+    /// Returns the share in `key_share_file` if that exists, and those at each [`get_renewal_path`].
     pub fn load_all(key_share_file: &Path) -> Result<Vec<Self>, FileError> {
-        let directory = key_share_file.parent().unwrap_or(Path::new("."));
-        let paths = fs::read_dir(directory)
-            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>())
-            .map_err(|source| FileError::Io { path: directory.to_owned(), source })?;
-        let is_share = |path: &&PathBuf| {
-            let label = path.extension().and_then(|extension| extension.to_str()?.parse().ok());
-            *path == key_share_file
-                || label.is_some_and(|label| **path == Self::get_renewal_path(key_share_file, label))
-        };
-        paths.iter().filter(is_share).map(|path| Self::load(path)).collect()
+        let first_path = key_share_file.symlink_metadata().is_ok().then(|| key_share_file.to_owned());
+        let labels = list_renewal_labels(key_share_file)?;
+        let renewal_paths = labels.into_iter().map(|label| get_renewal_path(key_share_file, label));
+        first_path.into_iter().chain(renewal_paths).map(|path| Self::load(&path)).collect()
     }
 
     /// Writes a file of mode 0600.
