@@ -80,14 +80,12 @@ pub fn run_node_with_services<C: Core + 'static>(
     };
     let configuration = config.load_configuration()?;
     let _data_lock = config.lock_data_directory()?;
-    let (lease, hold_lease) =
-        Lease::new(config.role, secret.clone(), endpoint_config.addresses.clone(), configuration.clone());
     let monitor = Monitor::start(config)?;
     let (log, entries) = Log::open(config.data_directory.join("log"))?;
     tracing::info!(name = config.name, address = %config.listen_address, entry_count = entries.len(), "starting");
     let seed = Secret::generate(&mut rand::rng());
     let core = create_core(NodeContext {
-        secret,
+        secret: secret.clone(),
         signing_key,
         configuration: configuration.clone(),
         seed,
@@ -110,8 +108,11 @@ pub fn run_node_with_services<C: Core + 'static>(
     let transport_handle = transport_runtime.as_ref().map_or(runtime.handle(), |runtime| runtime.handle());
     runtime.block_on(async {
         let termination = wait_for_termination()?;
+        let addresses = endpoint_config.addresses.clone();
         let (endpoint, event_receiver) = transport_handle.spawn(Endpoint::start(endpoint_config)).await??;
         endpoint.add_changed_peers(&configuration);
+        let (lease, hold_lease) =
+            Lease::new(config.role, secret, endpoint.clone(), addresses, configuration.clone());
         let monitored_endpoint = endpoint.clone();
         let _source = MetricsSource::register(move |report| monitored_endpoint.report_metrics(report));
         let (completion_sender, completion_receiver) = mpsc::unbounded_channel();
@@ -254,7 +255,13 @@ impl<C: Core> Driver<C> {
     }
 
     fn handle_input(&mut self, now_ms: u64, input: Input<C::Completion>) {
+        if let Input::Disconnected(peer) = input {
+            self.lease.handle_event(TransportEvent::Disconnected(peer));
+        }
         match input {
+            Input::Message(envelope) if envelope.channel == Channel::Lease => {
+                self.lease.handle_event(TransportEvent::Message(envelope))
+            }
             Input::Message(envelope) if envelope.channel == Channel::Status => {
                 if envelope.decode::<StatusRequest>().is_ok() {
                     let height = self.core.get_ledger_header().map(|header| header.height);
@@ -279,6 +286,8 @@ impl<C: Core> Driver<C> {
                 tracing::warn!("cannot save the configuration changes: {:#}", anyhow!(error));
             }
         }
+        let ledger_height = self.core.get_ledger_header().map(|header| header.height);
+        self.lease.filter_envelopes(&mut self.effects.outbox.envelopes, ledger_height);
         self.endpoint.send_outbox(&mut self.effects.outbox);
     }
 }

@@ -16,7 +16,7 @@ use tokio::{sync::mpsc::Receiver, time::timeout};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::{
     GENESIS_VERSION, GenesisSpec, Operators, Parameters, Venue,
-    wire::{Envelope, Message},
+    wire::{Channel, Envelope, Message},
 };
 use vireo_runtime::{
     Addresses, Core, Effects, Input, NodeConfig, Status, StatusRequest, read_secret_json, run_node,
@@ -178,4 +178,43 @@ fn refuse_a_configuration_that_contradicts_its_role() {
         let message = NodeConfig::load(&path).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn answer_callers_but_send_nothing_to_a_venue_without_the_lease() {
+    struct SigningCore;
+    impl Core for SigningCore {
+        fn is_ready(&self) -> bool {
+            true
+        }
+        type Completion = ();
+        fn handle_input(&mut self, _: u64, input: Input<()>, effects: &mut Effects<()>) {
+            if let Input::Message(envelope) = input {
+                let channels = [Channel::ToVenue, Channel::GatewayResponse];
+                effects
+                    .outbox
+                    .envelopes
+                    .extend(channels.map(|channel| Envelope { channel, ..envelope.clone() }));
+            }
+        }
+        fn advance(&mut self, _: u64, _: &mut Effects<()>) {}
+        fn get_next_deadline_ms(&self) -> Option<u64> {
+            None
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let config = NodeConfig { role: vireo_runtime::Role::Gateway, ..create_node(directory.path()) };
+
+    let outcome = run_node_with_services(
+        &config,
+        [],
+        |_| Ok(SigningCore),
+        async |node| {
+            let peer = node.connect_local_peer(PublicKey([77; 32])).await;
+            peer.send(&Store(1)).await;
+            bail!("{:?}", timeout(TEST_TIMEOUT, peer.receive()).await?[0].channel)
+        },
+    );
+
+    assert_eq!(outcome.unwrap_err().to_string(), "GatewayResponse");
 }

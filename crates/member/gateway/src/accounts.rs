@@ -1,7 +1,7 @@
 //! The accounts that a gateway holds: one for each hosted member, and its own bond account.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::{Index, IndexMut, Range},
     sync::Arc,
 };
@@ -14,7 +14,8 @@ use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
-    api::{ApiError, Controls, ErrorCode, MembersFile},
+    api::{ApiError, Controls, ErrorCode, MembersFile, Setting},
+    context::Caller,
     distributions::Entitlements,
     trades::PendingTrades,
 };
@@ -26,6 +27,9 @@ pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
 
 /// One read follows the members, the bond account and the configuration.
 const MAX_HOSTED_MEMBERS: usize = MAX_CURSORS_PER_READ - 2;
+
+/// Two call ids of one key that differ by more than this are of two processes, each with a random first id.
+const MAX_CALL_ID_DISTANCE: u64 = 1 << 28;
 
 /// What notes are reserved for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +50,8 @@ pub(crate) struct Account {
     /// Copied on write while a checkpoint shares it.
     pub pending_trades: Arc<PendingTrades>,
     pub controls: Controls,
+    /// The id of the latest call with which each API key has replaced each setting.
+    setting_call_ids: HashMap<(PublicKey, Setting), u64>,
     pub entitlements: Entitlements,
 }
 
@@ -60,8 +66,19 @@ impl Account {
             funds,
             pending_trades: Arc::default(),
             controls: Controls::default(),
+            setting_call_ids: HashMap::new(),
             entitlements: Entitlements::default(),
         }
+    }
+
+    /// Returns whether the call of `caller`, or a later one of its process, has replaced `setting`.
+    pub fn has_applied_call(&self, caller: Caller, setting: Setting) -> bool {
+        (self.setting_call_ids.get(&(caller.key, setting)))
+            .is_some_and(|latest_id| latest_id.wrapping_sub(caller.call_id) <= MAX_CALL_ID_DISTANCE)
+    }
+
+    pub fn record_call(&mut self, caller: Caller, setting: Setting) {
+        self.setting_call_ids.insert((caller.key, setting), caller.call_id);
     }
 
     pub fn get_funds(&self) -> &Funds<Holder> {
@@ -89,6 +106,8 @@ pub(crate) struct Accounts {
     api_keys: HashSet<PublicKey>,
     /// The accounts whose allocators have work, each with the time at which it is due.
     due_allocators: BTreeSet<(u64, AccountIndex)>,
+    /// The stored controls of accounts that the members file or the market does not list yet.
+    pub unhosted_controls: BTreeMap<PublicKey, Controls>,
 }
 
 impl Accounts {
@@ -100,6 +119,7 @@ impl Accounts {
             indexes_by_member: HashMap::new(),
             api_keys: file.operator_keys.iter().copied().collect(),
             due_allocators: BTreeSet::new(),
+            unhosted_controls: BTreeMap::new(),
         };
         accounts.add_members(market, file)?;
         Ok(accounts)
@@ -115,6 +135,10 @@ impl Accounts {
             ensure!(ids.insert(id.clone()), "member {id} is hosted twice");
             let Some(listed) = market.get_member(&id).filter(|_| !self.is_hosted(&id)) else { continue };
             let account = Account::new(Some(id.clone()), &hosted.seed, hosted.api_keys);
+            // Another firm's member has the id, so this entry is not admitted.
+            if listed.gateway != gateway && listed.address != account.keys.address {
+                continue;
+            }
             ensure!(
                 listed.address == account.keys.address,
                 "the seed of member {id} does not give its listed address"
@@ -129,13 +153,21 @@ impl Accounts {
             "a gateway hosts at most {MAX_HOSTED_MEMBERS} members, got {}",
             indexes.end - 1
         );
-        for (index, (id, account)) in indexes.clone().zip(new_accounts) {
+        for (index, (id, mut account)) in indexes.clone().zip(new_accounts) {
+            account.controls = self.unhosted_controls.remove(&account.keys.get_account()).unwrap_or_default();
             self.indexes_by_member.insert(id, index);
             self.indexes_by_key.insert(account.keys.get_account(), index);
             self.api_keys.extend(&account.api_keys);
             self.accounts.push(account);
         }
         Ok(indexes)
+    }
+
+    pub fn restore_controls(&mut self, key: PublicKey, controls: Controls) {
+        match self.find_account(&key) {
+            Some(index) => self.accounts[index].controls = controls,
+            None => _ = self.unhosted_controls.insert(key, controls),
+        }
     }
 
     pub fn is_hosted(&self, member: &MemberId) -> bool {

@@ -24,6 +24,7 @@ mod reads;
 mod refusals;
 mod replies;
 mod rotation;
+mod shares;
 mod storage;
 mod trades;
 mod venue_lists;

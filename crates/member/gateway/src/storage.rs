@@ -136,6 +136,15 @@ fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> C
         pending_trades: account.pending_trades.clone(),
         controls: account.controls.clone(),
     });
+    // The ledger restores everything else of an account once it is hosted again.
+    let accounts =
+        accounts.chain(context.accounts.unhosted_controls.iter().map(|(&key, controls)| StoredAccount {
+            key,
+            wallet: Wallet::new(key).into(),
+            entitlements: Entitlements::default(),
+            pending_trades: Arc::default(),
+            controls: controls.clone(),
+        }));
     let (finished, old_trades) = context.finished.share_entries();
     Checkpoint {
         funds: CheckpointFunds { accounts: accounts.collect(), payments: context.payments.clone() },
@@ -230,11 +239,7 @@ pub(crate) fn recover_state(
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
-            LogRecord::ControlsSet(key, controls) => {
-                if let Some(index) = context.accounts.find_account(&key) {
-                    context.accounts[index].controls = controls;
-                }
-            }
+            LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),
         }
     }
     Ok(())
@@ -266,11 +271,11 @@ fn restore_checkpoint(
     watcher: &mut Watcher,
 ) {
     for StoredAccount { key, wallet, pending_trades, controls, entitlements } in funds.accounts {
+        context.accounts.restore_controls(key, controls);
         let Some(index) = context.accounts.find_account(&key) else { continue };
         *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].entitlements = entitlements;
         context.accounts[index].pending_trades = pending_trades;
-        context.accounts[index].controls = controls;
     }
     context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
     context.payments = funds.payments;

@@ -15,7 +15,7 @@ use vireo_runtime::{FileError, FormatVersion, Priority, read_json, write_secret_
 
 use crate::{
     accounts::AccountIndex,
-    api::{ApiError, ErrorCode, Reply},
+    api::{ApiError, ErrorCode, Reply, Setting},
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
 };
 
@@ -108,6 +108,7 @@ pub(crate) fn finish_saving(
     let reply = match result {
         Ok(file) => {
             context.venue_lists.file = file;
+            context.accounts[account].record_call(caller, Setting::Venues);
             Ok(get_venues(context, account))
         }
         Err(error) => {

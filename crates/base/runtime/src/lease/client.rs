@@ -1,34 +1,54 @@
-//! Acquires and renews a node's lease, on connections of its own.
+//! Acquires a node's lease on connections of its own, renews it, and withholds the node's signatures without it.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::ensure;
 use tokio::{
-    sync::watch,
-    time::{Instant, timeout_at},
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
-use vireo_protocol::{Configuration, limits::SETTLEMENT_FAULT_BOUND, wire::Envelope};
+use vireo_protocol::{
+    Configuration,
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    rpc::LedgerRequest,
+    wire::{Channel, Envelope},
+};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use super::{LEASE_DURATION, LeaseRequest, LeaseResponse};
 use crate::Role;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// The interval between requests while another process holds the lease.
+/// The interval between requests while the process does not hold the lease.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_QUEUED_EVENTS: usize = 1_024;
 
+#[derive(Clone, Copy)]
 enum NodeState {
-    /// The node has granted the lease, or is unreachable.
-    NotRefusing,
+    /// Until this time.
+    Granting(Instant),
+    Unreachable,
     /// The first and the latest of consecutive refusals.
     Refusing(Instant, Instant),
 }
 
+#[derive(Clone, Copy)]
+struct LeaseState {
+    may_run: bool,
+    /// Until this time, a quorum grants the lease to no other process.
+    held_until: Option<Instant>,
+}
+
 /// The driver's side of a lease.
 pub(crate) struct Lease {
-    may_run: watch::Receiver<bool>,
-    configuration: watch::Sender<Arc<Configuration>>,
+    is_needed: bool,
+    state: watch::Receiver<LeaseState>,
+    /// `None` until the configuration changes.
+    configuration: watch::Sender<Option<Arc<Configuration>>>,
+    node_events: mpsc::Sender<TransportEvent>,
+    /// The core's ledger height when the lease was last held.
+    held_height: Option<u64>,
 }
 
 impl Lease {
@@ -36,85 +56,191 @@ impl Lease {
     pub fn new(
         role: Role,
         secret: Secret,
+        node_endpoint: Endpoint,
         addresses: AddressBook,
-        configuration: Arc<Configuration>,
+        first_configuration: Arc<Configuration>,
     ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
         let is_needed = matches!(role, Role::Gateway | Role::Issuer);
-        let (may_run_sender, may_run) = watch::channel(!is_needed);
-        let (configuration, configuration_receiver) = watch::channel(configuration);
+        let (state_sender, state) = watch::channel(LeaseState { may_run: !is_needed, held_until: None });
+        let (configuration, configuration_receiver) = watch::channel(None);
+        let get_configuration =
+            move || configuration_receiver.borrow().clone().unwrap_or(first_configuration.clone());
+        let (node_events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let task = async move {
             if is_needed {
-                hold_lease(secret, addresses, configuration_receiver, may_run_sender).await
+                hold_lease(
+                    secret,
+                    (node_endpoint, event_receiver),
+                    addresses,
+                    get_configuration,
+                    state_sender,
+                )
+                .await
             } else {
                 Ok(())
             }
         };
-        (Self { may_run, configuration }, task)
+        (Self { is_needed, state, configuration, node_events, held_height: None }, task)
     }
 
     /// Waits while another process may hold the lease. A node that reaches no quorum runs, so that its kill switches
-    /// work. It can settle nothing meanwhile.
+    /// work. [`Self::filter_envelopes`] lets it start nothing meanwhile.
     pub async fn wait_until_held(&mut self) {
-        if !*self.may_run.borrow() && self.may_run.wait_for(|may_run| *may_run).await.is_err() {
+        if !self.state.borrow().may_run && self.state.wait_for(|state| state.may_run).await.is_err() {
             std::future::pending().await
         }
     }
 
+    /// Without the lease, drops each message to a venue, and each submission once the core's `ledger_height` has
+    /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
+    /// of a process that crashed when it lost the lease, for which a replacement waits.
+    pub fn filter_envelopes(&mut self, envelopes: &mut Vec<Envelope>, ledger_height: Option<u64>) {
+        if !self.is_needed || self.state.borrow().held_until > Some(Instant::now()) {
+            self.held_height = ledger_height;
+            return;
+        }
+        envelopes.retain(|envelope| match envelope.channel {
+            Channel::ToVenue => false,
+            Channel::LedgerRequest | Channel::AnonymousLedgerRequest if ledger_height > self.held_height => {
+                !matches!(borsh::from_slice(&envelope.payload), Ok(LedgerRequest::Submit(_)))
+            }
+            _ => true,
+        });
+    }
+
+    /// Handles a response or a disconnection on the node's own endpoint.
+    pub fn handle_event(&self, event: TransportEvent) {
+        _ = self.node_events.try_send(event);
+    }
+
     pub fn set_configuration(&self, configuration: Arc<Configuration>) {
-        self.configuration.send_replace(configuration);
+        self.configuration.send_replace(Some(configuration));
     }
 }
 
 async fn hold_lease(
     secret: Secret,
+    (node_endpoint, mut node_events): (Endpoint, mpsc::Receiver<TransportEvent>),
     addresses: AddressBook,
-    configuration: watch::Receiver<Arc<Configuration>>,
-    may_run: watch::Sender<bool>,
+    get_configuration: impl Fn() -> Arc<Configuration>,
+    lease_state: watch::Sender<LeaseState>,
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::generate(&mut rand::rng())) };
     let (endpoint, mut events) = Endpoint::start(config).await?;
-    let mut states = HashMap::<PublicKey, NodeState>::new();
-    let (started_at, mut interval) = (Instant::now(), RENEWAL_INTERVAL);
+    let (mut states, holder_id) = (HashMap::<PublicKey, NodeState>::new(), rand::random());
+    let (started_at, mut interval) = (Instant::now(), RETRY_INTERVAL);
     loop {
-        let (configuration, sent_at) = (configuration.borrow().clone(), Instant::now());
+        let (configuration, sent_at) = (get_configuration(), Instant::now());
         endpoint.add_changed_peers(&configuration);
         for node in configuration.settlement_nodes {
-            endpoint.send(Envelope::new(
-                node,
-                &LeaseRequest { token: secret.derive_digest("vireo/lease", &node) },
-            ));
+            let (token, sent_ms) =
+                (secret.derive_digest("vireo/lease", &node), (sent_at - started_at).as_millis() as u64);
+            let create_request = |is_shared_key| {
+                Envelope::new(node, &LeaseRequest { token, holder_id, is_shared_key, sent_ms })
+            };
+            // A flood of unknown keys can displace `endpoint`, but not the node's own connections.
+            if lease_state.borrow().may_run {
+                node_endpoint.send(create_request(true));
+            }
+            endpoint.send(create_request(false));
         }
         while sent_at.elapsed() < interval {
-            if let Ok(Some(event)) = timeout_at(sent_at + interval, events.recv()).await {
-                update_state(&mut states, event);
+            tokio::select! {
+                Some(event) = events.recv() => match event {
+                    TransportEvent::Disconnected(node) if node_endpoint.is_connected(&node) => {}
+                    event => update_state(&mut states, started_at, event),
+                },
+                Some(event) = node_events.recv() => update_state(&mut states, started_at, event),
+                () = sleep_until(sent_at + interval) => {}
             }
+            states.retain(|node, _| configuration.settlement_nodes.contains(node));
+            let node_states = configuration.settlement_nodes.map(|node| states.get(&node).copied());
             // More nodes than the fault bound include a correct one.
-            let includes_correct_node = |is_counted: &dyn Fn(Option<&NodeState>) -> bool| {
-                let nodes = configuration.settlement_nodes.iter();
-                nodes.filter(|node| is_counted(states.get(node))).count() > SETTLEMENT_FAULT_BOUND
+            let includes_correct_node = |is_counted: fn(&Option<NodeState>) -> bool| {
+                node_states.into_iter().filter(is_counted).count() > SETTLEMENT_FAULT_BOUND
             };
             let is_holder_alive = includes_correct_node(
-                &|state| matches!(state, Some(NodeState::Refusing(first, latest)) if *latest - *first > LEASE_DURATION + RENEWAL_INTERVAL),
+                |state| matches!(state, Some(NodeState::Refusing(first, latest)) if *latest - *first > LEASE_DURATION + RENEWAL_INTERVAL),
             );
             ensure!(!is_holder_alive, "another process is running with this node's key; stop it first");
-            let is_refused = includes_correct_node(&|state| matches!(state, Some(NodeState::Refusing(..))));
+            let is_refused = includes_correct_node(|state| matches!(state, Some(NodeState::Refusing(..))));
             let is_undecided = started_at.elapsed() < RENEWAL_INTERVAL
-                && includes_correct_node(&|state| !matches!(state, Some(NodeState::NotRefusing)));
-            may_run.send_replace(!is_refused && !is_undecided);
-            interval = if is_refused { RETRY_INTERVAL } else { RENEWAL_INTERVAL };
+                && includes_correct_node(|state| matches!(state, None | Some(NodeState::Refusing(..))));
+            let held_until = find_quorum_expiry(node_states);
+            lease_state.send_replace(LeaseState { may_run: !is_refused && !is_undecided, held_until });
+            interval =
+                if held_until > Some(sent_at + RENEWAL_INTERVAL) { RENEWAL_INTERVAL } else { RETRY_INTERVAL };
         }
     }
 }
 
-fn update_state(states: &mut HashMap<PublicKey, NodeState>, event: TransportEvent) {
-    let (node, is_refused) = match event {
-        TransportEvent::Message(envelope) => {
-            (envelope.peer, matches!(envelope.decode(), Ok(LeaseResponse { is_granted: false })))
-        }
-        TransportEvent::Disconnected(node) => (node, false),
+/// Returns the time until which a quorum grants the lease. Any two quorums share a correct node.
+fn find_quorum_expiry(states: [Option<NodeState>; SETTLEMENT_NODE_COUNT]) -> Option<Instant> {
+    let mut expiries =
+        states.map(|state| if let Some(NodeState::Granting(expiry)) = state { Some(expiry) } else { None });
+    expiries.sort_unstable();
+    expiries[SETTLEMENT_NODE_COUNT - SETTLEMENT_QUORUM]
+}
+
+fn update_state(states: &mut HashMap<PublicKey, NodeState>, started_at: Instant, event: TransportEvent) {
+    let (node, response) = match event {
+        TransportEvent::Message(envelope) => (envelope.peer, envelope.decode().ok()),
+        TransportEvent::Disconnected(node) => (node, None),
         TransportEvent::Connected(_) => return,
     };
     let now = Instant::now();
-    let first = if let Some(NodeState::Refusing(first, _)) = states.get(&node) { *first } else { now };
-    states.insert(node, if is_refused { NodeState::Refusing(first, now) } else { NodeState::NotRefusing });
+    let state = match (response, states.get(&node)) {
+        (None, _) => NodeState::Unreachable,
+        (Some(LeaseResponse { is_granted: true, sent_ms }), _) => NodeState::Granting(
+            started_at + Duration::from_millis(sent_ms).min(now - started_at) + LEASE_DURATION,
+        ),
+        (Some(_), Some(&NodeState::Refusing(first, _))) => NodeState::Refusing(first, now),
+        (Some(_), _) => NodeState::Refusing(now, now),
+    };
+    states.insert(node, state);
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{ChallengeBatch, EncodedSubmission, Signed, Submission};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn submit_nothing_new_after_a_pause_in_which_the_grants_expired() {
+        let (started_at, mut states) = (Instant::now(), HashMap::new());
+        let nodes: [_; SETTLEMENT_NODE_COUNT] = std::array::from_fn(|index| PublicKey([index as u8; 32]));
+        let (state_sender, state) = watch::channel(LeaseState { may_run: true, held_until: None });
+        let mut receive_grants = |node_count: usize, sent_ms| {
+            for &node in &nodes[..node_count] {
+                let response = Envelope::new(node, &LeaseResponse { is_granted: true, sent_ms });
+                update_state(&mut states, started_at, TransportEvent::Message(response));
+            }
+            let held_until = find_quorum_expiry(nodes.map(|node| states.get(&node).copied()));
+            state_sender.send_replace(LeaseState { may_run: true, held_until });
+        };
+        let (configuration, node_events) = (watch::channel(None).0, mpsc::channel(1).0);
+        let mut lease = Lease { is_needed: true, state, configuration, node_events, held_height: None };
+        let body = ChallengeBatch { challenger: nodes[0], claims: Vec::new(), expiry_ms: 0 };
+        let signature = SigningKey::from_secret(&Secret::from_bytes([1; 32])).sign(&Default::default());
+        let request = LedgerRequest::Submit(EncodedSubmission::new(&Submission::Challenges(Signed {
+            body,
+            signature,
+        })));
+        let mut is_sent = |ledger_height| {
+            let mut envelopes = vec![Envelope::new(nodes[0], &request)];
+            lease.filter_envelopes(&mut envelopes, Some(ledger_height));
+            !envelopes.is_empty()
+        };
+
+        receive_grants(SETTLEMENT_QUORUM, 0);
+        assert!(is_sent(1));
+        tokio::time::advance(LEASE_DURATION).await;
+        receive_grants(SETTLEMENT_NODE_COUNT, 0);
+        assert!(is_sent(1) && !is_sent(2));
+        receive_grants(SETTLEMENT_QUORUM - 1, 6_000);
+        assert!(!is_sent(2));
+        receive_grants(SETTLEMENT_QUORUM, 6_000);
+        assert!(is_sent(2));
+    }
 }

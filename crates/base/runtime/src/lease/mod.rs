@@ -1,7 +1,7 @@
 //! Keeps a second process from running on the key of a gateway or an issuer, in any directory and on any machine.
 //!
-//! Each settlement node grants a key's lease to one connection at a time. It sees a random transport key and a token
-//! that is valid only at that node, so it can neither name the holder nor take the lease elsewhere.
+//! Each settlement node grants a key's lease to one process at a time. It sees a token that is valid only at that
+//! node, so it cannot take the lease elsewhere. A process holds the lease while a quorum grants it.
 
 mod client;
 mod table;
@@ -21,6 +21,12 @@ const LEASE_DURATION: Duration = Duration::from_secs(6);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LeaseRequest {
     token: Digest,
+    /// Random for each process.
+    holder_id: u64,
+    /// Whether the connection has the node's key, so that a second process can replace it.
+    is_shared_key: bool,
+    /// On the holder's clock.
+    sent_ms: u64,
 }
 
 impl Message for LeaseRequest {
@@ -30,6 +36,8 @@ impl Message for LeaseRequest {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct LeaseResponse {
     is_granted: bool,
+    /// That of the request, since a paused holder reads the response late.
+    sent_ms: u64,
 }
 
 impl Message for LeaseResponse {

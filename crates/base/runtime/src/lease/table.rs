@@ -10,8 +10,8 @@ use super::{LEASE_DURATION, LeaseRequest, LeaseResponse};
 
 #[derive(Default)]
 pub struct LeaseTable {
-    /// The holder of each token, and the expiry of its lease.
-    holders: HashMap<Digest, (PublicKey, Instant)>,
+    /// The connection that acquired each token, the id of its holder, and the expiry of its lease.
+    holders: HashMap<Digest, (PublicKey, u64, Instant)>,
     tokens: HashMap<PublicKey, Digest>,
 }
 
@@ -20,9 +20,16 @@ impl LeaseTable {
     pub fn handle_event(&mut self, event: &TransportEvent) -> Option<Envelope> {
         match event {
             TransportEvent::Message(request) => {
-                let LeaseRequest { token } = request.decode().ok()?;
-                let is_granted = self.grant_lease(Instant::now(), request.peer, token);
-                return Some(Envelope::new(request.peer, &LeaseResponse { is_granted }));
+                let LeaseRequest { token, holder_id, is_shared_key, sent_ms } = request.decode().ok()?;
+                // The lease moves to the connection that no second process can close.
+                if let Some(&(peer, id, _)) = self.holders.get(&token)
+                    && id == holder_id
+                    && !is_shared_key
+                {
+                    self.release_lease(&peer);
+                }
+                let is_granted = self.grant_lease(Instant::now(), request.peer, holder_id, token);
+                return Some(Envelope::new(request.peer, &LeaseResponse { is_granted, sent_ms }));
             }
             TransportEvent::Disconnected(peer) => self.release_lease(peer),
             TransportEvent::Connected(_) => {}
@@ -30,11 +37,17 @@ impl LeaseTable {
         None
     }
 
-    fn grant_lease(&mut self, now: Instant, peer: PublicKey, token: Digest) -> bool {
+    fn grant_lease(&mut self, now: Instant, peer: PublicKey, holder_id: u64, token: Digest) -> bool {
+        if let Some((.., expires_at)) = self.holders.get_mut(&token).filter(|holder| holder.1 == holder_id) {
+            *expires_at = now + LEASE_DURATION;
+            return true;
+        }
         self.release_lease(&peer);
-        let is_granted = self.holders.get(&token).is_none_or(|(_, expires_at)| *expires_at <= now);
+        let is_granted = self.holders.get(&token).is_none_or(|(.., expires_at)| *expires_at <= now);
         if is_granted {
-            if let Some((expired_holder, _)) = self.holders.insert(token, (peer, now + LEASE_DURATION)) {
+            if let Some((expired_holder, ..)) =
+                self.holders.insert(token, (peer, holder_id, now + LEASE_DURATION))
+            {
                 self.tokens.remove(&expired_holder);
             }
             self.tokens.insert(peer, token);
@@ -60,6 +73,7 @@ mod tests {
             table.grant_lease(
                 start + LEASE_DURATION / 2 * half_lease_count,
                 PublicKey([peer; 32]),
+                u64::from(peer),
                 Digest([token; 32]),
             )
         };

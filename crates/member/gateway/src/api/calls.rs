@@ -257,9 +257,33 @@ pub enum Call {
         dealer: MemberId,
         quote_id: Digest,
     },
+    /// Like [`Call::Challenge`], within the share of `member` in the gateway's limit.
+    ChallengeForMember {
+        member: MemberId,
+        claims: Vec<Nullifier>,
+    },
 }
 
 impl_redacted_debug!(Call);
+
+/// A value of a member that each call replaces as a whole, so that the order of the calls matters.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Setting {
+    Limits,
+    KillSwitch,
+    Venues,
+}
+
+impl Call {
+    pub(crate) fn get_setting(&self) -> Option<(&MemberId, Setting)> {
+        match self {
+            Self::SetDealerLimits { member, .. } => Some((member, Setting::Limits)),
+            Self::SetKillSwitch { member, .. } => Some((member, Setting::KillSwitch)),
+            Self::SetVenues { member, .. } => Some((member, Setting::Venues)),
+            _ => None,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OrderReport {
@@ -313,7 +337,8 @@ pub enum Reply {
     Prices(super::PriceReport),
 }
 
-/// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id that the caller chooses.
+/// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,
+/// by which the gateway recognizes a call that would replace a newer value of a member's controls or venues.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GatewayRequest(pub Vec<(u64, Call)>);
 

@@ -267,6 +267,15 @@ impl GatewayClient {
         call!(self, Call::Challenge { claims }, Reply::ChallengesStored => ())
     }
 
+    /// Like [`Self::challenge_claims`], within the share of `member` in the gateway's limit.
+    pub async fn challenge_for_member(
+        &self,
+        member: MemberId,
+        claims: Vec<Nullifier>,
+    ) -> Result<(), ApiError> {
+        call!(self, Call::ChallengeForMember { member, claims }, Reply::ChallengesStored => ())
+    }
+
     /// Withdraws from the gateway's bond account, and returns once that is final. It needs an operator key.
     pub async fn withdraw_bond(&self, operation_id: String, amount: u64) -> Result<Arc<Receipt>, ApiError> {
         call!(self, Call::WithdrawBond { operation_id, amount }, Reply::Receipt(receipt) => receipt)

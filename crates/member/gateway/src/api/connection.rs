@@ -70,6 +70,21 @@ fn is_dealer_answer(call: &Call) -> bool {
     matches!(call, Call::ListRequestInstruments { .. } | Call::Quote { .. } | Call::Decline { .. })
 }
 
+/// Returns whether a copy of `call` can have an effect after an earlier copy has failed with `error`.
+fn may_accept_later_copy(call: &Call, error: &ApiError) -> bool {
+    error.code == ErrorCode::Overloaded
+        || matches!(
+            call,
+            Call::SubmitOrder { .. }
+                | Call::AcceptPrice { .. }
+                | Call::CancelOrder { .. }
+                | Call::RequestPrices { .. }
+                | Call::Quote { .. }
+                | Call::Decline { .. }
+                | Call::SubmitPayment { .. }
+        )
+}
+
 pub(super) struct Connection {
     link: Link,
     next_call_id: u64,
@@ -140,9 +155,18 @@ impl Connection {
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
         let Some(OpenCall { command, copy_count }) = self.remove_call(call_id) else { return };
+        if let (Ok(reply), Some(_)) = (&reply, command.call.get_setting()) {
+            self.finish_superseded_calls(call_id, &command.call, reply);
+        }
         match reply {
             Err(ApiError { code: ErrorCode::Unavailable, retry_after_ms: Some(delay_ms), .. }) => {
-                self.start_call(command, Instant::now() + Duration::from_millis(delay_ms.into()));
+                let send_time = Instant::now() + Duration::from_millis(delay_ms.into());
+                // Under a new id, the call would replace the value of a later one.
+                if command.call.get_setting().is_some() {
+                    self.schedule_call(call_id, OpenCall { command, copy_count }, send_time);
+                } else {
+                    self.start_call(command, send_time);
+                }
             }
             // A new call could again take longer than the resend interval, so this one asks for its stored refusal.
             Err(ApiError { code: ErrorCode::Refused | ErrorCode::InsufficientFunds, .. })
@@ -152,14 +176,22 @@ impl Connection {
                 self.schedule_call(call_id, OpenCall { command, copy_count: 0 }, Instant::now());
             }
             // A refusal means that the call had no effect, but the gateway may have accepted a later copy.
-            Err(_)
-                if copy_count > 1
-                    && matches!(command.call, Call::SubmitOrder { .. } | Call::SubmitPayment { .. }) =>
-            {
+            Err(error) if copy_count > 1 && may_accept_later_copy(&command.call, &error) => {
                 self.start_call(command, Instant::now());
             }
             // The send fails only if the caller no longer waits.
             reply => drop(command.reply_sender.send(reply)),
+        }
+    }
+
+    /// Gives `reply` to the open calls whose value `call` has replaced. A restarted gateway would apply their copies.
+    fn finish_superseded_calls(&mut self, call_id: u64, call: &Call, reply: &Reply) {
+        let is_superseded = |id: &u64, (open, _): &mut (OpenCall, _)| {
+            *id < call_id && open.command.call.get_setting() == call.get_setting()
+        };
+        for (id, (open, send_time)) in self.calls.extract_if(is_superseded) {
+            self.send_times.remove(&(send_time, id));
+            drop(open.command.reply_sender.send(Ok(reply.clone())));
         }
     }
 

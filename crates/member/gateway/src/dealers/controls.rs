@@ -105,6 +105,31 @@ pub(crate) fn set_limits(
 }
 
 impl Dealers {
+    /// Applies the dealer's current limits to each of its quotes that waits for notes.
+    pub fn handle_limits_change(&mut self, context: &mut Context, dealer: AccountIndex) {
+        let waiting_quotes: Vec<_> =
+            self.share_times.iter().filter(|entry| entry.2 == dealer).copied().collect();
+        for (_, digest, _) in waiting_quotes {
+            let answer = self.find_answer(&digest, dealer);
+            let Some(answer) = answer.filter(|answer| answer.state == Some(QuoteState::Waiting)) else {
+                continue;
+            };
+            let (limits, prices) = (&context.accounts[dealer].controls.limits, answer.prices.clone());
+            let lifetime_ms = limits.quote_lifetime_ms.unwrap_or(u64::MAX);
+            let expiry_ms = context.estimate_ledger_time_ms().saturating_add(lifetime_ms);
+            if expiry_ms < answer.expiry_ms {
+                answer.expiry_ms = expiry_ms;
+                self.quote_expiries.insert((expiry_ms, digest, dealer));
+            }
+            if let Some(reason) =
+                find_broken_limit(limits, &self.requests[&digest].request.terms.lines, &prices)
+            {
+                self.release_notes(context, &digest, dealer);
+                self.decline_request(context, &digest, dealer, reason);
+            }
+        }
+    }
+
     /// Turning the switch on also declines each open request for which no quote is funded yet.
     pub fn set_kill_switch(
         &mut self,

@@ -44,8 +44,9 @@ impl Credentials {
         let (mut identities, mut identities_by_hash) = (Vec::new(), HashMap::new());
         for hosted in &file.members {
             let member = hosted.id.clone();
-            let Some(role) = market.get_member(&member).map(|listed| listed.role) else { continue };
             let AccountKeys { address, viewing_key, .. } = AccountKeys::from_seed(&hosted.seed);
+            let listed = market.get_member(&member).filter(|listed| listed.address == address);
+            let Some(role) = listed.map(|listed| listed.role) else { continue };
             let (may_challenge, account) = (hosted.may_challenge, address.account);
             let identity = Arc::new(Identity {
                 member,

@@ -6,7 +6,7 @@ use vireo_protocol::check_count;
 use super::GatewayCore;
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
-    api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply},
+    api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply, Setting},
     context::{CallResult, Caller, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
     orders::list_order_ids,
@@ -40,6 +40,9 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::SubmitPayment { member, .. }
         | Call::ListTradeUpdates { member, .. }
         | Call::ListReceipts { member, .. } => accounts.authorize_member(key, member),
+        Call::ChallengeForMember { member, .. } => {
+            accounts.authorize_operator(key).and_then(|()| accounts.authorize_member(key, member))
+        }
         Call::Challenge { .. } | Call::WithdrawBond { .. } => {
             accounts.authorize_operator(key).map(|()| BOND_ACCOUNT)
         }
@@ -73,11 +76,27 @@ impl GatewayCore {
     fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
         let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
         let account = authorize_call(&context.accounts, &caller.key, &call)?;
+        let setting = call.get_setting().map(|(_, setting)| setting);
         match call {
+            _ if setting
+                .is_some_and(|setting| context.accounts[account].has_applied_call(caller, setting)) =>
+            {
+                match setting {
+                    Some(Setting::Venues) => Ok(Some(get_venues(context, account))),
+                    _ => get_controls(context, caller, account),
+                }
+            }
             // The controls do not depend on the ledger, so they also work while it is unreachable.
             Call::GetControls { .. } => get_controls(context, caller, account),
-            Call::SetDealerLimits { limits, .. } => set_limits(context, caller, account, limits),
+            Call::SetDealerLimits { limits, .. } => {
+                let reply = set_limits(context, caller, account, limits)?;
+                context.accounts[account].record_call(caller, Setting::Limits);
+                orders.handle_limits_change(context, account);
+                dealers.handle_limits_change(context, account);
+                Ok(reply)
+            }
             Call::SetKillSwitch { is_on, .. } => {
+                context.accounts[account].record_call(caller, Setting::KillSwitch);
                 if is_on {
                     orders.cancel_orders(context, account);
                 }
@@ -140,7 +159,9 @@ impl GatewayCore {
             Call::ListTradeUpdates { first_sequence, .. } => {
                 reads.list_trade_updates(context, caller, account, first_sequence)
             }
-            Call::Challenge { claims } => watcher.challenge_claims(context, caller, claims),
+            Call::Challenge { claims } | Call::ChallengeForMember { claims, .. } => {
+                watcher.challenge_claims(context, caller, account, claims)
+            }
             Call::WithdrawBond { operation_id, amount } => {
                 payments.withdraw_bond(context, reads, caller, &operation_id, amount)
             }

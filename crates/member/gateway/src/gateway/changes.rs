@@ -72,6 +72,7 @@ impl GatewayCore {
         for index in context.accounts.add_members(market, file)? {
             context.ledger.follow_account(&context.accounts[index].keys.signing_key, 0);
         }
+        self.orders.restore_unhosted_orders(context);
         // A queued header says nothing of the new streams.
         self.ledger_updates.retain(|update| !matches!(update, LedgerUpdate::Complete(_)));
         context.ledger.request_audit(now_ms);

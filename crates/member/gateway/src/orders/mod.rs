@@ -126,6 +126,8 @@ impl OpenOrder {
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
     orders: BTreeMap<Nullifier, OpenOrder>,
+    /// The stored orders of accounts that the members file or the market does not list yet.
+    unhosted_orders: Vec<StoredOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
     attempts: HashMap<Digest, Nullifier>,
     /// The attempts of the next log entry, which no job has yet.
@@ -170,12 +172,26 @@ impl Orders {
     }
 
     pub fn list_stored_orders(&self) -> Vec<&StoredOrder> {
-        self.orders.values().map(|order| &order.stored).collect()
+        self.orders.values().map(|order| &order.stored).chain(&self.unhosted_orders).collect()
+    }
+
+    /// Restores the orders of newly hosted accounts as failed, since the log's cancellations of them were not applied.
+    pub fn restore_unhosted_orders(&mut self, context: &mut Context) {
+        for mut stored in std::mem::take(&mut self.unhosted_orders) {
+            let is_known = context.accounts.find_account(&stored.client).is_some_and(|account| {
+                let nullifier = compute_nullifier(context, account, &stored.order.order_id);
+                self.orders.contains_key(&nullifier) || context.finished.get(&nullifier).is_some()
+            });
+            if !is_known {
+                stored.failure.get_or_insert(Failure::Refused);
+                self.restore_order(context, stored);
+            }
+        }
     }
 
     pub fn restore_order(&mut self, context: &mut Context, stored: StoredOrder) {
         let Some(account) = context.accounts.find_account(&stored.client) else {
-            return tracing::warn!(account = %stored.client, "dropping an order of an account that is not hosted");
+            return self.unhosted_orders.push(stored);
         };
         let nullifier = compute_nullifier(context, account, &stored.order.order_id);
         let failure = stored.failure;
@@ -258,6 +274,18 @@ impl Orders {
     /// current market.
     pub fn handle_market_change(&mut self, context: &mut Context) {
         for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving(_))) {
+            self.retry_order(context, nullifier, 0);
+        }
+    }
+
+    /// Queues again each order of `account` whose unsent attempt was checked against limits that no longer apply.
+    pub fn handle_limits_change(&mut self, context: &mut Context, account: AccountIndex) {
+        let is_outdated = |order: &OpenOrder| {
+            order.account == account
+                && matches!(order.phase, Phase::Reserving(_) | Phase::Signing(_))
+                && validate_hosted_order(context, account, &order.stored.order).as_ref() != Ok(&order.limits)
+        };
+        for nullifier in self.list_nullifiers(is_outdated) {
             self.retry_order(context, nullifier, 0);
         }
     }

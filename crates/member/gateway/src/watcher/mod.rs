@@ -30,9 +30,10 @@ use self::{
     notices::{EarlyNotices, verify_notices},
 };
 use crate::{
-    accounts::BOND_ACCOUNT,
+    accounts::{AccountIndex, BOND_ACCOUNT},
     api::{ApiError, ErrorCode, Reply},
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    shares::Shares,
     storage::LogRecord,
     venues::DecisionNode,
 };
@@ -112,7 +113,8 @@ pub(crate) struct Watcher {
     /// Whether the streams have passed records that only the watcher has seen.
     pub is_reading_ahead: bool,
     /// The callers of manual challenges, by the digest of their submission.
-    callers: BTreeMap<Digest, Caller>,
+    callers: BTreeMap<Digest, Vec<(Caller, AccountIndex)>>,
+    caller_shares: Shares,
 }
 
 fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
@@ -318,30 +320,32 @@ impl Watcher {
         }
     }
 
-    /// Challenges any claims for an operator.
+    /// Challenges any claims for an operator, or for the member of `account`.
     pub fn challenge_claims(
         &mut self,
         context: &mut Context,
         caller: Caller,
+        account: AccountIndex,
         mut claims: Vec<Nullifier>,
     ) -> CallResult {
         check_count("claims", claims.len(), 1, MAX_CHALLENGES_PER_BATCH).map_err(create_argument_error)?;
-        if self.callers.len() >= MAX_CHALLENGE_CALLS {
-            return Err(ApiError::new(
-                ErrorCode::Overloaded,
-                format!("{MAX_CHALLENGE_CALLS} challenges are in progress"),
-            ));
+        if self.callers.values().flatten().any(|(other, _)| *other == caller) {
+            return Ok(None);
         }
-        if !self.callers.values().any(|other| *other == caller) {
-            claims.sort_unstable();
-            claims.dedup();
-            self.callers.insert(submit_challenges(context, claims), caller);
+        if !self.caller_shares.has_capacity(account, MAX_CHALLENGE_CALLS) {
+            let message =
+                format!("the caller has its share of challenges in progress, at most {MAX_CHALLENGE_CALLS}");
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
+        claims.sort_unstable();
+        claims.dedup();
+        self.caller_shares.add_item(account);
+        self.callers.entry(submit_challenges(context, claims)).or_default().push((caller, account));
         Ok(None)
     }
 
     pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: SubmissionOutcome) {
-        let Some(caller) = self.callers.remove(digest) else { return };
+        let Some(callers) = self.callers.remove(digest) else { return };
         let result = match outcome {
             SubmissionOutcome::Stored => Ok(Reply::ChallengesStored),
             SubmissionOutcome::Invalid { reason } => {
@@ -351,6 +355,9 @@ impl Watcher {
                 Err(ApiError::new(ErrorCode::Unavailable, "no quorum stored the challenges"))
             }
         };
-        context.send_reply(caller, result);
+        for (caller, account) in callers {
+            self.caller_shares.remove_item(account);
+            context.send_reply(caller, result.clone());
+        }
     }
 }

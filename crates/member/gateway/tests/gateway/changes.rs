@@ -119,7 +119,7 @@ fn create_fx_order(order_id: &str) -> NewOrder {
 }
 
 /// Drops the market messages to `keys`.
-fn withhold_updates(fixture: &mut Fixture, keys: Vec<PublicKey>) {
+pub fn withhold_updates(fixture: &mut Fixture, keys: Vec<PublicKey>) {
     let is_delivered =
         move |envelope: &Envelope| envelope.channel != Channel::Market || !keys.contains(&envelope.peer);
     fixture.simulation.set_message_filter(move |_, envelope| is_delivered(envelope));

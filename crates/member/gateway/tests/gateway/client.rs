@@ -138,3 +138,41 @@ async fn report_no_refusal_of_an_order_whose_later_copy_was_accepted() {
         () = serve_copies => {}
     }
 }
+
+#[tokio::test]
+async fn report_no_refusal_of_an_acceptance_whose_later_copy_was_accepted() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let reply = Reply::Order(OrderReport { status: create_status(OrderState::Open), receipt: None });
+    let (member, dealer) = (parse_member(CLIENT), parse_member("dealer"));
+    let call = Call::AcceptPrice { member, order_id: "a".to_owned(), dealer, quote_id: Default::default() };
+    let serve_copies = async {
+        while gateway.calls.len() < 2 {
+            gateway.receive_calls().await;
+        }
+        gateway.answer_call(|_| true, Err(ApiError::new(ErrorCode::Overloaded, "backlog"))).await;
+        loop {
+            gateway.answer_call(|_| true, Ok(reply.clone())).await;
+        }
+    };
+    tokio::select! {
+        result = client.send_call(call) => assert_eq!(result.as_ref(), Ok(&reply)),
+        () = serve_copies => {}
+    }
+}
+
+#[tokio::test]
+async fn stop_repeating_a_setting_once_a_newer_one_is_confirmed() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let client = client.with_call_timeout(Duration::from_secs(30));
+    let controls = Controls { is_kill_switch_on: true, ..Default::default() };
+    let is_newer = |call: &Call| matches!(call, Call::SetKillSwitch { is_on: true, .. });
+
+    let (older_result, newer_result, ()) = tokio::join!(
+        biased;
+        client.set_kill_switch(parse_member(CLIENT), false),
+        client.set_kill_switch(parse_member(CLIENT), true),
+        gateway.answer_call(is_newer, Ok(Reply::Controls(controls.clone())))
+    );
+
+    assert_eq!([older_result, newer_result], [Ok(controls.clone()), Ok(controls)]);
+}

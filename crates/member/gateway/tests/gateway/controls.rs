@@ -1,8 +1,8 @@
 //! Dealer limits, the kill switch, and the record of failed orders.
 
 use vireo_gateway::api::*;
-use vireo_protocol::Mode;
-use vireo_prover::testing::BOND_ID;
+use vireo_protocol::{Mode, rpc::LedgerRequest, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::fixture::*;
 
@@ -220,4 +220,73 @@ fn list_failed_orders_after_a_restart() {
     assert_eq!(orders.iter().map(|order| order.order_id.as_str()).collect::<Vec<_>>(), ["a", "b"]);
     assert_eq!(list_failures(Some(orders[0].tag)), orders[1..]);
     assert_eq!(list_failures(Some(orders[1].tag)), []);
+}
+
+#[test]
+fn refuse_an_order_that_waits_for_notes_once_the_limits_forbid_it() {
+    let mut fixture = Fixture::new_funded(10);
+    fixture.prices.clear();
+    fixture.submit_order(&create_order("holder", 10 * MILLION, Mode::Proven)).unwrap();
+    fixture.submit_order(&create_order("waiter", 9 * MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(200);
+    let bounds = InstrumentLimits { max_quantity: Some(MILLION), ..Default::default() };
+    let limits =
+        DealerLimits { instruments: [(BOND_ID.parse().unwrap(), bounds)].into(), ..Default::default() };
+
+    fixture.send_call(CLIENT, Call::SetDealerLimits { member: parse_member(CLIENT), limits }).unwrap();
+    fixture.prices.extend(DEALERS.map(|dealer| (dealer, "99")));
+
+    let expected = OrderState::Failed { failure: Failure::Refused, is_final: true };
+    assert_eq!(fixture.wait_for_state("waiter", OrderStatus::is_final), expected);
+}
+
+#[test]
+fn decline_a_waiting_quote_once_the_limits_forbid_it() {
+    let mut fixture = Fixture::new(11);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
+    fixture.deposit_notes(BEST_DEALER, BOND_ID, &[10 * MILLION]);
+    // The dealer's splits never reach the ledger, so its quotes collide and then wait for notes.
+    fixture.simulation.set_message_filter(|sender, envelope| {
+        *sender != get_gateway(BEST_DEALER) || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+    });
+    for order_id in ["a", "b", "c", "d"] {
+        let dealers = vec![parse_member(BEST_DEALER)];
+        fixture.start_order(&NewOrder { dealers, ..create_order(order_id, MILLION, Mode::Proven) });
+    }
+    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Waiting)));
+
+    set_bond_limits(&mut fixture, InstrumentLimits { max_quantity: Some(1), ..Default::default() }).unwrap();
+    fixture.run_for(2_000);
+
+    let states = fixture.list_quote_states(BEST_DEALER);
+    assert!(states.contains(&QuoteState::Declined(DeclineReason::SizeLimit)), "{states:?}");
+}
+
+#[test]
+fn let_no_copy_of_an_older_call_overwrite_a_newer_one() {
+    let (mut fixture, member) = (Fixture::new(12), || parse_member(CLIENT));
+    let create_calls = |is_newer: bool| {
+        let limits = DealerLimits { is_restricted_to_instruments: is_newer, ..Default::default() };
+        [
+            Call::SetKillSwitch { member: member(), is_on: is_newer },
+            Call::SetDealerLimits { member: member(), limits },
+            Call::SetVenues { member: member(), venues: vec![is_newer.into()] },
+        ]
+    };
+    let read_settings = |fixture: &mut Fixture| {
+        [Call::GetControls { member: member() }, Call::GetVenues { member: member() }]
+            .map(|call| fixture.send_call(CLIENT, call).unwrap())
+    };
+
+    for (older_call, newer_call) in create_calls(false).into_iter().zip(create_calls(true)) {
+        let older_id = fixture.start_call(CLIENT, older_call.clone());
+        fixture.wait_for_reply(older_id).unwrap();
+        fixture.send_call(CLIENT, newer_call).unwrap();
+        let expected = read_settings(&mut fixture);
+        let copy = Envelope::new(get_gateway(CLIENT), &GatewayRequest(vec![(older_id, older_call)]));
+        fixture.simulation.send_message(derive_test_key("api"), copy);
+        fixture.run_for(200);
+
+        assert_eq!(read_settings(&mut fixture), expected);
+    }
 }

@@ -285,6 +285,14 @@ impl Fixture {
         self.replies.remove(&call_id).unwrap()
     }
 
+    pub fn take_reply(&mut self, call_id: u64) -> Option<Result<Reply, ApiError>> {
+        self.replies.remove(&call_id)
+    }
+
+    pub fn has_reply(&self, expected: &Reply) -> bool {
+        self.replies.values().any(|reply| reply.as_ref() == Ok(expected))
+    }
+
     pub fn send_call(&mut self, member: &'static str, call: Call) -> Result<Reply, ApiError> {
         let call_id = self.start_call(member, call);
         self.wait_for_reply(call_id)

@@ -123,7 +123,7 @@ pub(super) async fn challenge_claims(
             format!("may_challenge is false for {} in the gateway's members file", caller.identity.member);
         return Err(Error::new(ErrorCode::Forbidden, message));
     }
-    let call = caller.client.challenge_claims(challenges.claims.clone());
+    let call = caller.client.challenge_for_member(caller.get_member(), challenges.claims.clone());
     tokio::time::timeout(CHALLENGE_TIMEOUT, call).await.map_err(|_| {
         let message = format!(
             "no quorum stored the challenges within {CHALLENGE_TIMEOUT:?}: none of the claims is pending, or the \
