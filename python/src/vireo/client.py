@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import httpx
 
-from vireo.errors import ApiError
+from vireo.errors import RECONNECT_DELAY_MS, ApiError
 from vireo.models import (
     Balances,
     Controls,
@@ -34,11 +34,13 @@ from vireo.models import (
     TradeReport,
     format_exact,
 )
-from vireo.retry import RECONNECT_DELAY_MS, retry_operation
+from vireo.retry import retry_operation
 from vireo.stream import EVENT_ADAPTER, EventStream
 
 _MAX_WAIT_MS = 30_000
 _HTTP_TIMEOUT = httpx.Timeout(60, connect=5)
+# A bounded pool would queue the kill switch behind long polls. The gateway limits each member.
+_HTTP_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=20)
 _PAGE_LIMIT = 1000
 _MAX_ANSWERS = 256
 
@@ -79,7 +81,11 @@ class Client:
         self._retry_timeout_s = retry_timeout_s
         self._height_lock = threading.Lock()
         self._http = httpx.Client(
-            base_url=self.url, headers=self._headers, verify=ssl_context or True, timeout=_HTTP_TIMEOUT
+            base_url=self.url,
+            headers=self._headers,
+            verify=ssl_context or True,
+            timeout=_HTTP_TIMEOUT,
+            limits=_HTTP_LIMITS,
         )
 
     @classmethod

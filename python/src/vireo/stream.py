@@ -11,9 +11,9 @@ from pydantic import TypeAdapter
 from websockets.exceptions import ConnectionClosed, InvalidHandshake, InvalidStatus
 from websockets.sync.client import connect
 
-from vireo.errors import ApiError
+from vireo.errors import RECONNECT_DELAY_MS, ApiError
 from vireo.models import Event, LedgerEvent
-from vireo.retry import RECONNECT_DELAY_MS, retry_operation
+from vireo.retry import retry_operation
 
 EVENT_ADAPTER: TypeAdapter[Event] = TypeAdapter(Event)
 _SILENCE_TIMEOUT_S = 30

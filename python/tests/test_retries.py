@@ -1,0 +1,67 @@
+"""The client's retries and connections, against a scripted HTTP server."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from vireo import ApiError, Client
+from vireo.retry import retry_operation
+
+EMPTY_PAGE = json.dumps({"items": [], "next_cursor": None}).encode()
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 256
+
+
+@contextmanager
+def connect_to_script(create_response):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, body = create_response()
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with Server(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            with Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
+                yield client
+        finally:
+            server.shutdown()
+
+
+def test_repeat_a_request_that_a_proxy_could_not_forward():
+    responses = [(502, b"Bad Gateway"), (504, b"Gateway Timeout"), (200, EMPTY_PAGE)]
+    with connect_to_script(lambda: responses.pop(0)) as client:
+        assert client.list_members() == []
+
+
+def test_queue_no_request_behind_those_in_progress():
+    barrier = threading.Barrier(120, timeout=50)
+
+    def create_response():
+        try:
+            barrier.wait()
+        except threading.BrokenBarrierError:
+            return 500, b""
+        return 200, EMPTY_PAGE
+
+    with connect_to_script(create_response) as client, ThreadPoolExecutor(barrier.parties) as pool:
+        pages = list(pool.map(lambda _: client.list_members(), range(barrier.parties)))
+    assert pages == [[]] * barrier.parties
+
+
+def test_report_an_unknown_outcome_although_the_last_attempt_had_no_effect():
+    errors = [ApiError("unavailable", "no answer", 0), ApiError("overloaded", "too many orders", 10**9)]
+
+    def raise_error():
+        raise errors.pop(0)
+
+    with pytest.raises(ApiError, match=r"^unavailable: an earlier attempt"):
+        retry_operation(raise_error, 60)
