@@ -286,7 +286,18 @@ impl NodeConfig {
     }
 
     /// Creates the data directory if it is absent, and locks it against a second instance of this node.
+    /// Refuses one that holds only a part of a backup.
     pub fn lock_data_directory(&self) -> Result<DirectoryLock, FileError> {
-        lock_directory(&self.data_directory)
+        let lock = lock_directory(&self.data_directory)?;
+        if self.get_restore_marker_file().exists() {
+            let reason = "`backup restore` was interrupted; repeat it".to_owned();
+            return Err(FileError::Invalid { path: self.data_directory.clone(), reason });
+        }
+        Ok(lock)
+    }
+
+    /// Returns the file that exists while a restore moves its data into place.
+    pub fn get_restore_marker_file(&self) -> PathBuf {
+        self.data_directory.join(".restore-in-progress")
     }
 }

@@ -142,7 +142,7 @@ impl AuctionRecorder {
 
 struct Archive {
     log: Log,
-    max_segment_count: usize,
+    byte_budget: u64,
 }
 
 impl Archive {
@@ -153,10 +153,7 @@ impl Archive {
         let end = LogPosition { segment_index: u32::MAX, offset: 0 };
         let options = LogOptions { segment_bytes: segment_bytes as u32, first_recovered_position: Some(end) };
         let log = Log::open_with(directory, options, |_| Ok::<_, LogError>(()))?;
-        Ok(Self {
-            log,
-            max_segment_count: byte_budget.map_or(usize::MAX, |budget| (budget / segment_bytes) as usize),
-        })
+        Ok(Self { log, byte_budget: byte_budget.unwrap_or(u64::MAX) })
     }
 
     fn append_entries(mut self, entries: &Receiver<Entry>) -> Result<(), LogError> {
@@ -170,7 +167,7 @@ impl Archive {
                 next_entry = entries.recv_timeout(timeout);
             }
             self.log.sync()?;
-            for path in self.log.keep_newest_segments(self.max_segment_count)? {
+            for path in self.log.keep_newest_segments(self.byte_budget)? {
                 tracing::warn!(path = %path.display(), "deleted the oldest auctions, which exceed auction_byte_budget");
             }
         }
@@ -356,6 +353,34 @@ mod tests {
         Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
 
         assert_eq!(Log::open(directory.path()).unwrap().1.len(), segment_count + 1);
+    }
+
+    /// Returns an archive of 100 small segments, opened with `byte_budget`.
+    fn open_small_segments(directory: &Path, byte_budget: u64) -> (Archive, Receiver<Entry>) {
+        let options = LogOptions { segment_bytes: 32, ..LogOptions::default() };
+        let mut log = Log::open_with(directory, options, |_| Ok::<_, LogError>(())).unwrap();
+        (0..100).for_each(|_| _ = log.append(&[0; 100], 0).unwrap());
+        log.sync().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        sender.send((0, vec![1])).unwrap();
+        (Archive::open(directory, Some(byte_budget)).unwrap(), receiver)
+    }
+
+    #[test]
+    fn delete_no_segment_below_a_raised_budget() {
+        let directory = tempfile::tempdir().unwrap();
+        let (archive, entries) = open_small_segments(directory.path(), 1 << 30);
+        archive.append_entries(&entries).unwrap();
+        assert_eq!(Log::open(directory.path()).unwrap().1.len(), 101);
+    }
+
+    #[test]
+    fn continue_after_a_full_segment_is_moved_away() {
+        let directory = tempfile::tempdir().unwrap();
+        let (archive, entries) = open_small_segments(directory.path(), 8 << 10);
+        std::fs::remove_file(directory.path().join("0000000000.segment")).unwrap();
+        archive.append_entries(&entries).unwrap();
+        assert_eq!(Log::open(directory.path()).unwrap().1.next_back(), Some(vec![1]));
     }
 
     #[test]

@@ -7,7 +7,9 @@ use std::{
 };
 
 use vireo_crypto::SigningKey;
-use vireo_runtime::{DirectoryLock, NodeConfig, create_private_directory, sync_directory};
+use vireo_runtime::{
+    DirectoryLock, NodeConfig, create_private_directory, lock_directory, sync_directory, write_private_file,
+};
 
 use crate::{
     BackupFile, Manifest,
@@ -47,6 +49,7 @@ pub struct StagedRestore {
     manifest: Manifest,
     data_directory: PathBuf,
     staging_directory: PathBuf,
+    marker_file: PathBuf,
     _directory_lock: DirectoryLock,
 }
 
@@ -61,17 +64,31 @@ impl StagedRestore {
             SigningKey::from_secret(&config.load_secret()?).get_public_key(),
             manifest.node_key,
         )?;
-        let (directory_lock, data_directory) = (config.lock_data_directory()?, config.data_directory.clone());
-        let is_data =
-            |name: &PathBuf| ![STAGING_DIRECTORY, "lost+found"].map(Path::new).contains(&name.as_path());
-        if list_names(&data_directory)?.iter().any(is_data) {
-            return Err(BackupError::NotEmpty(data_directory));
+        let (directory_lock, data_directory) =
+            (lock_directory(&config.data_directory)?, config.data_directory.clone());
+        let (staging_directory, marker_file) =
+            (data_directory.join(STAGING_DIRECTORY), config.get_restore_marker_file());
+        let paths = list_names(&data_directory)?.into_iter().map(|name| data_directory.join(name));
+        for path in paths.filter(|path| {
+            ![&staging_directory, &marker_file].contains(&path) && !path.ends_with("lost+found")
+        }) {
+            if !marker_file.exists() {
+                return Err(BackupError::NotEmpty(data_directory));
+            }
+            // No node starts beside the marker, so this is a part of an interrupted restore.
+            (if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) })
+                .map_err(BackupError::from_io(&path))?;
         }
-        let staging_directory = data_directory.join(STAGING_DIRECTORY);
         // An interrupted restore leaves it behind. If it cannot be removed, creating its files fails.
         let _ = fs::remove_dir_all(&staging_directory);
         create_private_directory(&staging_directory).map_err(BackupError::from_io(&staging_directory))?;
-        let staged = Self { manifest, data_directory, staging_directory, _directory_lock: directory_lock };
+        let staged = Self {
+            manifest,
+            data_directory,
+            staging_directory,
+            marker_file,
+            _directory_lock: directory_lock,
+        };
         for file in &staged.manifest.files {
             let path = backup_directory.join(DATA_DIRECTORY).join(&file.path);
             let content = File::open(&path).map_err(BackupError::from_io(&path))?;
@@ -87,13 +104,16 @@ impl StagedRestore {
         &self.staging_directory
     }
 
-    /// Moves each log and store into place. Each moves as a whole, and a node can start with any subset of them.
+    /// Moves each log and store into place. The node cannot start before all have moved.
     pub fn commit(self) -> Result<Manifest> {
+        write_private_file(&self.marker_file, &[])?;
         for name in list_names(&self.staging_directory)? {
             let path = self.data_directory.join(&name);
             fs::rename(self.staging_directory.join(name), &path).map_err(BackupError::from_io(&path))?;
         }
-        sync_directory(&self.data_directory).map_err(BackupError::from_io(&self.data_directory))?;
+        (sync_directory(&self.data_directory).and_then(|()| fs::remove_file(&self.marker_file)))
+            .and_then(|()| sync_directory(&self.data_directory))
+            .map_err(BackupError::from_io(&self.data_directory))?;
         Ok(self.manifest.clone())
     }
 }

@@ -143,3 +143,22 @@ fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
         assert_eq!(create_backup(&config, &directory.path().join("backup")).unwrap().files.len(), 1);
     }
 }
+
+#[test]
+fn start_no_node_on_an_interrupted_restore_and_let_it_be_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));
+    let (mut log, _) = open_log(&config.data_directory);
+    log.append(&[1], 7).and_then(|_| log.sync()).unwrap();
+    create_backup(&config, &backup).unwrap();
+    let config = NodeConfig { data_directory: directory.path().join("restored"), ..config };
+    let staged = StagedRestore::new(&config, &backup).unwrap();
+    // A directory with content at the log's path makes its rename fail.
+    std::fs::create_dir_all(config.data_directory.join("log/other")).unwrap();
+    assert!(staged.commit().is_err());
+    assert!(config.lock_data_directory().unwrap_err().to_string().contains("was interrupted"));
+
+    StagedRestore::new(&config, &backup).and_then(StagedRestore::commit).unwrap();
+    config.lock_data_directory().unwrap();
+    assert_eq!(open_log(&config.data_directory).1, [7]);
+}

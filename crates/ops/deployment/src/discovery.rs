@@ -130,6 +130,16 @@ pub(crate) fn add_joined_nodes(layout: &Layout, nodes: &mut Vec<NodeEndpoint>) {
     }
 }
 
+/// Gives each of `nodes` that another firm runs its entry in the address file, as this directory's own nodes do.
+pub(crate) fn apply_address_file(layout: &Layout, nodes: &mut [NodeEndpoint]) {
+    let Ok(addresses) = read_json::<Addresses>(layout.get_addresses_file()) else { return };
+    for node in nodes.iter_mut().filter(|node| !layout.has_node(&node.name)) {
+        if let Some(address) = addresses.rpc.get(&node.key) {
+            node.address.clone_from(address);
+        }
+    }
+}
+
 /// Appends the members of this directory's gateways that `endpoints` lacks.
 pub(crate) fn add_hosted_members(layout: &Layout, endpoints: &mut Endpoints) {
     let mut ids: HashSet<_> = endpoints.members.iter().map(|member| member.id.clone()).collect();

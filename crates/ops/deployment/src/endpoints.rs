@@ -14,8 +14,8 @@ use vireo_transport::AddressBook;
 use crate::{
     Layout, Profile,
     discovery::{
-        add_hosted_members, add_joined_nodes, describe_node, list_addressed_nodes, read_node_descriptors,
-        update_front_ends, update_issuers,
+        add_hosted_members, add_joined_nodes, apply_address_file, describe_node, list_addressed_nodes,
+        read_node_descriptors, update_front_ends, update_issuers,
     },
 };
 
@@ -179,6 +179,16 @@ impl Endpoints {
         endpoints.write(layout)
     }
 
+    /// Saves the new address of one of the directory's own nodes, if the directory already has a network.
+    pub fn save_moved_node(layout: &Layout, descriptor: &NodeDescriptor) -> Result<()> {
+        if Layout::has_network(layout.get_directory()) {
+            let mut endpoints = Self::read_stored(layout)?;
+            endpoints.insert_node(layout, descriptor)?;
+            endpoints.write(layout)?;
+        }
+        Self::refresh_file(layout)
+    }
+
     pub fn write(&self, layout: &Layout) -> Result<()> {
         Ok(write_secret_json(layout.get_endpoints_file(), self)?)
     }
@@ -217,6 +227,7 @@ impl Endpoints {
         }
         let mut endpoints = Self::read_stored(&layout)?;
         add_joined_nodes(&layout, &mut endpoints.nodes);
+        apply_address_file(&layout, &mut endpoints.nodes);
         add_hosted_members(&layout, &mut endpoints);
         let operator_key_files =
             endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());

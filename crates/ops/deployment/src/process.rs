@@ -121,10 +121,13 @@ impl Process {
     pub(crate) fn find_nodes(layout: &Layout) -> Result<HashMap<PathBuf, Self>> {
         let lock_holders = find_lock_holders(layout);
         let open_node = |proc_entry: procfs::process::Process| match &proc_entry.cmdline().ok()?[..] {
-            [_, subcommand, option, config_file, ..]
-                if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str())
-                    && option == "--config" =>
+            [_, subcommand, arguments @ ..]
+                if [NODE_SUBCOMMAND, FAULTY_NODE_SUBCOMMAND].contains(&subcommand.as_str()) =>
             {
+                let config_file = match arguments {
+                    [option, config_file, ..] if option == "--config" => config_file,
+                    _ => arguments.first()?.strip_prefix("--config=")?,
+                };
                 if let Some(path) = lock_holders.get(&proc_entry.pid) {
                     return Some((path.clone(), Self::open(proc_entry).ok()?));
                 }

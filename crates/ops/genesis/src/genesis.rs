@@ -120,7 +120,16 @@ impl NodeDescriptors {
                 return Err(CeremonyError::from_content(&path, reason));
             }
         }
-        write_json(self.layout.get_addresses_file(), &self.build_addresses())?;
+        // The stored file may override the addresses of nodes that joined after genesis.
+        let (addresses_file, built) = (self.layout.get_addresses_file(), self.build_addresses());
+        let mut addresses: Addresses = if path.exists() && addresses_file.exists() {
+            read_json(&addresses_file)?
+        } else {
+            Addresses::default()
+        };
+        addresses.rpc.extend(built.rpc);
+        addresses.consensus.extend(built.consensus);
+        write_json(addresses_file, &addresses)?;
         write_json(path, &genesis)?;
         Ok(genesis)
     }

@@ -16,6 +16,7 @@ use std::{
 };
 
 use vireo_crypto::PublicKey;
+use vireo_runtime::NodeConfig;
 use vireo_runtime::{FileError, create_private_directory};
 
 #[derive(Clone, Debug)]
@@ -133,8 +134,12 @@ impl Layout {
         self.resolve_path(Self::NODES_DIRECTORY).join(name)
     }
 
+    /// Returns the node's configured `data_directory`, or the default one if it has no configuration here.
     pub fn get_data_directory(&self, name: &str) -> PathBuf {
-        self.get_node_directory(name).join(Self::DATA_DIRECTORY)
+        NodeConfig::load(self.get_config_file(name)).map_or_else(
+            |_| self.get_node_directory(name).join(Self::DATA_DIRECTORY),
+            |config| config.data_directory,
+        )
     }
 
     pub fn get_config_file(&self, name: &str) -> PathBuf {

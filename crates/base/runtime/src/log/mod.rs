@@ -317,15 +317,28 @@ impl Log {
         Ok(())
     }
 
-    /// Deletes the oldest full segments until at most `max_count` segments remain, and returns their paths.
-    pub fn keep_newest_segments(&mut self, max_count: usize) -> Result<Vec<PathBuf>, LogError> {
-        let (mut segments, mut paths) = (self.reader.segments.write(), Vec::new());
-        while segments.len() > max_count.max(1)
-            && let Some((index, segment)) = segments.pop_first()
-        {
+    /// Deletes the oldest full segments until the others have at most `max_bytes`, and returns their paths. It also closes
+    /// each full segment that has been moved away, which frees its space.
+    pub fn keep_newest_segments(&mut self, max_bytes: u64) -> Result<Vec<PathBuf>, LogError> {
+        let (mut segments, mut paths, mut byte_count) = (self.reader.segments.write(), Vec::new(), 0);
+        let full_segments: Vec<_> = segments
+            .range(..self.active.index)
+            .map(|(index, segment)| (*index, segment.path.clone()))
+            .collect();
+        for (index, path) in full_segments.into_iter().rev() {
+            match fs::metadata(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                metadata => {
+                    byte_count += metadata.map_err(LogError::from_io(&path))?.len();
+                    if byte_count <= max_bytes {
+                        continue;
+                    }
+                    fs::remove_file(&path).map_err(LogError::from_io(&path))?;
+                    paths.push(path);
+                }
+            }
+            segments.remove(&index);
             self.sealed_segments.remove(&index);
-            fs::remove_file(&segment.path).map_err(LogError::from_io(&segment.path))?;
-            paths.push(segment.path.clone());
         }
         Ok(paths)
     }

@@ -105,7 +105,9 @@ impl NodeStep {
             }
             Self::MoveNode(node) => {
                 let (name, addresses) = node.into_parts();
-                describe_publication(&move_node::<Roles>(layout, &name, &addresses, |_| {})?.name)
+                let descriptor = move_node::<Roles>(layout, &name, &addresses, |_| {})?;
+                Endpoints::save_moved_node(layout, &descriptor)?;
+                describe_publication(&descriptor.name)
             }
             Self::CreateKey { name, purpose } => {
                 format!("Key: {}\n{}", create_key(layout, &name, purpose)?.key, describe_publication(&name))

@@ -1,0 +1,74 @@
+//! Commands in a network directory whose operator has moved or reconfigured nodes.
+
+mod support;
+
+use std::fs;
+
+use vireo_crypto::PublicKey;
+use vireo_deployment::{Endpoints, Layout};
+use vireo_harness::{network::Profile, sandbox::create_sandbox_spec};
+use vireo_runtime::{Addresses, read_json, write_json};
+
+use self::support::{KillOnDrop, TestDirectory};
+
+const GATEWAY: &str = "gateway-client-0";
+
+fn create_directory() -> TestDirectory {
+    let directory = TestDirectory::for_member("client-1");
+    directory.create_network(&create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap()));
+    directory
+}
+
+#[test]
+fn find_a_node_whose_config_option_is_one_argument() {
+    let test = create_directory().start_network();
+    test.network.kill_node(GATEWAY).unwrap();
+    let mut command = test.create_command(&format!("node --config=net/nodes/{GATEWAY}/config.toml"));
+    let mut child = KillOnDrop(command.spawn().unwrap());
+    test.run_vireo("wallet balances");
+    test.run_vireo("network down --directory net");
+    assert!(child.0.try_wait().unwrap().is_some());
+}
+
+#[test]
+fn address_a_moved_gateway_at_its_new_address() {
+    let directory = create_directory();
+    directory
+        .run_vireo(&format!("ceremony move-node --directory net --name {GATEWAY} --address 127.0.0.1:1"));
+    let endpoints = Endpoints::load(&directory.get_path("net")).unwrap();
+    assert_eq!(endpoints.get_node(GATEWAY).unwrap().address, "127.0.0.1:1");
+}
+
+#[test]
+fn read_the_configured_data_directory_and_the_address_file() {
+    let directory = create_directory();
+    let (layout, data_directory) =
+        (Layout::new(&directory.get_path("net")).unwrap(), directory.get_path("volume"));
+    directory.run_vireo(&format!(
+        "ceremony configure-node --directory net --name {GATEWAY} --set data_directory={data_directory:?}"
+    ));
+    assert_eq!(layout.get_data_directory(GATEWAY), data_directory);
+
+    let get_node =
+        || Endpoints::load(layout.get_directory()).unwrap().get_node("settlement-3").unwrap().clone();
+    fs::remove_dir_all(layout.get_node_directory("settlement-3")).unwrap();
+    let mut addresses: Addresses = read_json(layout.get_addresses_file()).unwrap();
+    addresses.rpc.insert(get_node().key, "127.0.0.1:1".to_owned());
+    write_json(layout.get_addresses_file(), &addresses).unwrap();
+    assert_eq!(get_node().address, "127.0.0.1:1");
+}
+
+#[test]
+fn keep_address_overrides_and_the_market_when_the_ceremony_is_repeated() {
+    let (directory, spec) =
+        (TestDirectory::new(), create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap()));
+    directory.create_network(&spec);
+    let layout = Layout::new(&directory.get_path("net")).unwrap();
+    let mut addresses: Addresses = read_json(layout.get_addresses_file()).unwrap();
+    addresses.rpc.insert(PublicKey([1; 32]), "127.0.0.1:1".to_owned());
+    write_json(layout.get_addresses_file(), &addresses).unwrap();
+    directory.run_vireo("ceremony build-genesis --directory net");
+    assert!(
+        read_json::<Addresses>(layout.get_addresses_file()).unwrap().rpc.contains_key(&PublicKey([1; 32]))
+    );
+}
