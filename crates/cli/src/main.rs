@@ -28,6 +28,7 @@ use vireo_commands::{
     VERSION, backup::BackupCommand, ceremony::CeremonyArguments, console, node::NodeArguments,
     output::INVALID_INPUT_STATUS,
 };
+use vireo_gateway::api::{ApiError, ErrorCode};
 use vireo_harness::{bench::InvalidBench, replay::InvalidReplay};
 use vireo_workload::{GeneratorError, InputError};
 
@@ -152,7 +153,8 @@ fn run_command(command: Command) -> ExitCode {
             || error.is::<InvalidReplay>()
             || error.is::<InvalidBench>()
             || error.is::<GeneratorError>()
-            || error.is::<output::InvalidArgument>();
+            || error.is::<output::InvalidArgument>()
+            || matches!(error.downcast_ref(), Some(ApiError { code: ErrorCode::InvalidArgument, .. }));
         if is_invalid_input { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
     })
 }

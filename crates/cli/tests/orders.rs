@@ -13,7 +13,7 @@ use vireo_harness::{
 
 use self::{
     http::call_api,
-    support::{TestDirectory, TestNetwork, wait_until},
+    support::{KillOnDrop, TestDirectory, TestNetwork, wait_until},
 };
 
 const GATEWAY: &str = "gateway-client-0";
@@ -21,6 +21,8 @@ const TERMS: &str = "--instrument ZZ0000000016 --dealer auto-dealer-1";
 const BUY: &str = "--side buy --quantity 1000";
 /// More than the client holds at first.
 const SELL: &str = "--side sell --quantity 1000";
+const ORDER_FILE: &str =
+    "order_id,instrument_id,side,quantity,limit_price,dealers\na,EURUSD,buy,1000,,\nb,EURUSD,buy,1000,,\n";
 
 impl TestNetwork {
     fn start(profile: &str) -> Self {
@@ -44,6 +46,17 @@ impl TestNetwork {
         }
         self.network.restart_node(GATEWAY).unwrap();
         self.runtime.block_on(self.network.wait_until_ready()).unwrap();
+    }
+
+    /// Halts the ledger, and returns a command that waits for an order which the gateway has accepted.
+    fn start_waiting_order(&self) -> KillOnDrop {
+        (0..6).for_each(|index| self.network.pause_node(&format!("settlement-{index}")).unwrap());
+        fs::write(self.get_path("orders.csv"), ORDER_FILE).unwrap();
+        let mut command = self.create_command("order submit-file orders.csv --timeout 20");
+        let child =
+            KillOnDrop(command.stderr(fs::File::create(self.get_path("stderr")).unwrap()).spawn().unwrap());
+        wait_until(|| self.read_file("stderr").contains("waiting for 2 of 2"));
+        child
     }
 
     /// Returns the ids of the final failures among the REST events after `cursor`, and moves it past them.
@@ -142,4 +155,31 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
     test.replace_data(None);
     assert!(test.run_vireo("order venues").ends_with("venues: 1\n"));
     assert!(test.run_vireo("order venues --clear").contains("no venue list"));
+}
+
+#[test]
+fn end_a_waiting_command_whose_gateway_is_down_and_report_invalid_options() {
+    let test = TestNetwork::start("1x1x1");
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    for option in ["--no-wait", "--dry-run"] {
+        test.run_with_status(&format!("order submit --id a {TERMS} {BUY} --lifetime-ms 1 {option}"), 2);
+    }
+    test.run_with_status("wallet transfer --id a --asset USD --amount 1 --to client-1", 2);
+
+    let mut child = test.start_waiting_order();
+    test.network.kill_node(GATEWAY).unwrap();
+    wait_until(|| child.0.try_wait().unwrap().is_some());
+    assert_eq!(child.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn submit_no_order_again_that_the_gateway_has_lost() {
+    let test = TestNetwork::start("1x1x1");
+    let mut child = test.start_waiting_order();
+    test.network.kill_node(GATEWAY).unwrap();
+    (0..6).for_each(|index| test.network.resume_node(&format!("settlement-{index}")).unwrap());
+    test.replace_data(None);
+    wait_until(|| child.0.try_wait().unwrap().is_some());
+    assert!(test.read_file("stderr").contains("is unknown"));
+    test.check_error("order status a", 1, "is unknown");
 }

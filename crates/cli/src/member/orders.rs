@@ -1,13 +1,14 @@
 //! `vireo order`: submits orders through a member's gateway, and follows them to their final status.
 
-use std::{collections::HashMap, path::PathBuf, process::ExitCode};
+use std::{collections::HashMap, path::PathBuf, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vireo_gateway::api::{
-    ApiError, ErrorCode, EventKind, EventStream, GatewayClient, NewOrder, NewOrderLine, OrderState,
-    OrderStatus, StreamItem, TradeStage,
+    ApiError, Call, DealerLimits, ErrorCode, EventKind, EventStream, GatewayClient, NewOrder, NewOrderLine,
+    OrderState, OrderStatus, Reply, StreamItem, TradeStage,
 };
+use vireo_gateway::validate_order;
 use vireo_market::{Market, MemberId, invert_side};
 use vireo_protocol::{Configuration, Mode, Side};
 use vireo_tables::{Keyword, TableOptions};
@@ -20,10 +21,12 @@ use super::{
 };
 use crate::{
     connection::MemberArguments,
-    output::{InvalidArgument, OutputFormat},
+    output::{INVALID_INPUT_STATUS, InvalidArgument, OutputFormat},
 };
 
 const MAX_CONCURRENT_CALLS: usize = 256;
+/// How long a command waits for an event before it checks that the gateway still answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum OrderCommand {
@@ -128,8 +131,13 @@ pub struct CancelArguments {
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
     match command {
         OrderCommand::Submit(arguments) => {
-            submit_orders(&arguments.options, |_, market, member| {
-                Ok(vec![parse_order(&arguments, market, member)?])
+            submit_orders(&arguments.options, |configuration, market, member| {
+                let order = parse_order(&arguments, market, member)?;
+                // Otherwise the gateway validates it, and can tell a new order from the repeat of an accepted one.
+                if arguments.options.dry_run {
+                    validate_order(configuration, market, member, &DealerLimits::default(), &order)?;
+                }
+                Ok(vec![order])
             })
             .await
         }
@@ -143,7 +151,8 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             let network = caller.network.load_network()?;
             let client = network.connect_as_member(&caller.member).await?;
             let events = follow.then(|| client.subscribe_events(false));
-            let mut tracker = OrderTracker { client, member: caller.member, results: Vec::new() };
+            let mut tracker =
+                OrderTracker { client, member: caller.member, is_cancellation: false, results: Vec::new() };
             for order_id in order_ids {
                 let status = tracker.read_status(&order_id).await?;
                 tracker.results.push((order_id, Ok(status)));
@@ -162,7 +171,7 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             };
             let results =
                 stream::iter(order_ids).map(cancel_order).buffered(MAX_CONCURRENT_CALLS).collect().await;
-            let tracker = OrderTracker { client, member: caller.member, results };
+            let tracker = OrderTracker { client, member: caller.member, is_cancellation: true, results };
             tracker.finish(events, &network.load_market()?, format, |state| !has_failed(state)).await
         }
         OrderCommand::Venues(arguments) => {
@@ -224,11 +233,17 @@ async fn submit_orders(
         check_orders(&client, member, &orders).await?;
     }
     let events = (!options.no_wait).then(|| client.subscribe_events(false));
-    let submit_order = async |order: NewOrder| {
-        let report = retry_call(async || client.submit_order(member.clone(), order.clone()).await).await;
-        (order.order_id, report.map(|report| report.status))
+    // `GatewayClient::submit_order` would resubmit an order that the gateway loses, even after its cancellation or deadline.
+    let submit_order = async |order: &NewOrder| {
+        let create_call = || Call::SubmitOrder { member: member.clone(), order: order.clone() };
+        let status =
+            retry_call(async || client.send_call(create_call()).await).await.and_then(|reply| match reply {
+                Reply::Order(report) => Ok(report.status),
+                _ => Err(ApiError::new(ErrorCode::Timeout, "the reply does not match its call")),
+            });
+        (order.order_id.clone(), status)
     };
-    let mut replies = stream::iter(orders).map(submit_order).buffered(MAX_CONCURRENT_CALLS);
+    let mut replies = stream::iter(&orders).map(submit_order).buffered(MAX_CONCURRENT_CALLS);
     let mut results = Vec::new();
     while let Some((order_id, result)) = replies.next().await {
         if let Err(error @ ApiError { code: ErrorCode::Timeout, .. }) = result {
@@ -239,7 +254,7 @@ async fn submit_orders(
         }
         results.push((order_id, result));
     }
-    OrderTracker { client: client.clone(), member: member.clone(), results }
+    OrderTracker { client: client.clone(), member: member.clone(), is_cancellation: false, results }
         .finish(events, &market, options.format, has_failed)
         .await
 }
@@ -266,6 +281,8 @@ fn has_failed(state: &OrderState) -> bool {
 struct OrderTracker {
     client: GatewayClient,
     member: MemberId,
+    /// A cancellation is repeated, since a gateway with an older disk has lost it.
+    is_cancellation: bool,
     /// By order id: the latest status, or why the gateway refused the order.
     results: Vec<(String, Result<OrderStatus, ApiError>)>,
 }
@@ -275,6 +292,20 @@ impl OrderTracker {
         let report =
             retry_call(async || self.client.get_order(self.member.clone(), order_id.to_owned()).await);
         Ok(report.await?.status)
+    }
+
+    async fn refresh_status(&self, order_id: &str) -> Result<OrderStatus> {
+        let Self { client, member, .. } = self;
+        let report = retry_call(async || {
+            if self.is_cancellation {
+                client.cancel_order(member.clone(), order_id.to_owned()).await
+            } else {
+                client.get_order(member.clone(), order_id.to_owned()).await
+            }
+        });
+        let report = report.await.with_context(|| format!("the outcome of order {order_id:?} is unknown"));
+        // The gateway had accepted the input, so its error must not select the exit status for invalid input.
+        Ok(report.map_err(|error| anyhow!("{error:#}"))?.status)
     }
 
     /// Waits for the final statuses if there are `events`, and prints the result.
@@ -289,6 +320,9 @@ impl OrderTracker {
             self.wait_until_final(events).await?;
         }
         format.print_table(create_status_table(&self.results, market), &[])?;
+        if let [(_, Err(ApiError { code: ErrorCode::InvalidArgument, .. }))] = self.results[..] {
+            return Ok(INVALID_INPUT_STATUS.into());
+        }
         let is_success = self
             .results
             .iter()
@@ -309,30 +343,28 @@ impl OrderTracker {
         }
         while !open_indexes.is_empty() {
             let mut statuses = Vec::new();
-            match events.receive_item().await? {
-                StreamItem::Event(event) => {
+            match tokio::time::timeout(PROBE_INTERVAL, events.receive_item()).await.ok().transpose()? {
+                Some(StreamItem::Event(event)) => {
                     if let EventKind::Order(status) = event.kind
                         && event.member == self.member
                     {
                         statuses.push(status);
                     }
                 }
-                StreamItem::Reset => {
-                    for order_id in open_indexes.keys() {
-                        // The client submits an order again if the gateway has lost it.
-                        match self.read_status(order_id).await {
-                            Err(ApiError { code: ErrorCode::NotFound, .. }) => {}
-                            status => statuses.push(status?),
-                        }
-                    }
+                // A reset may have skipped any order's events. After silence, one call shows that the gateway answers.
+                item => {
+                    let order_ids = open_indexes.keys().take(if item.is_some() { usize::MAX } else { 1 });
+                    let calls = stream::iter(order_ids).map(|order_id| self.refresh_status(order_id));
+                    statuses = calls.buffer_unordered(MAX_CONCURRENT_CALLS).try_collect().await?;
                 }
             }
             for status in statuses {
                 let Some(indexes) = open_indexes.get(&status.order_id) else { continue };
+                let has_changed = self.results[indexes[0]].1.as_ref() != Ok(&status);
                 indexes.iter().for_each(|&index| self.results[index].1 = Ok(status.clone()));
                 if status.is_final() {
                     open_indexes.remove(&status.order_id);
-                } else if is_single_order {
+                } else if is_single_order && has_changed {
                     let (name, detail) = describe_state(&status.state);
                     eprintln!("{name}: {detail}");
                 }

@@ -365,7 +365,7 @@ fn open_the_stored_network_and_continue_trading() {
     let stored_order = read_order(&test, "proven");
     assert_eq!(submit_order(&test, "proven", "--mode proven"), stored_order);
     let order = format!("order submit --id new --instrument {BOND} --side buy --quantity 1000");
-    assert!(test.read_json(&order, 1)[0]["detail"].as_str().unwrap().contains("no reference_price"));
+    assert!(test.read_json(&order, 2)[0]["detail"].as_str().unwrap().contains("no reference_price"));
     publish_first_prices(&test);
     assert_eq!(submit_order(&test, "new", "--mode proven")["status"], "settled");
     check_balances(&test, "5910.92", "4000.00");

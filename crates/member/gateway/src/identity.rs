@@ -12,9 +12,17 @@ use crate::{
     finished::Fingerprint,
 };
 
-/// Covers every term of `order`. An order without currency values has the fingerprint that log version 3 gave it.
+/// Covers every term of `order`, but not the sequence of its dealers.
 pub(crate) fn compute_fingerprint(order: &NewOrder) -> Fingerprint {
-    let (terms, mut currency_values) = (NewOrderV1::from(order.clone()), order.currency_values.clone());
+    let mut order = order.clone();
+    order.dealers.sort_unstable();
+    order.dealers.dedup();
+    hash_terms(order)
+}
+
+/// An order without currency values has the fingerprint that log version 3 gave it.
+fn hash_terms(order: NewOrder) -> Fingerprint {
+    let (mut currency_values, terms) = (order.currency_values.clone(), NewOrderV1::from(order));
     currency_values.sort();
     if currency_values.is_empty() {
         Fingerprint::new(&terms)
@@ -76,7 +84,10 @@ pub(crate) fn check_repetition(
     trade: Option<&TradeStatus>,
 ) -> Result<(), ApiError> {
     let is_equal = match fingerprint {
-        Some(fingerprint) => fingerprint == compute_fingerprint(order),
+        // A stored fingerprint may cover the dealers in the sequence of its order.
+        Some(fingerprint) => {
+            fingerprint == compute_fingerprint(order) || fingerprint == hash_terms(order.clone())
+        }
         None => trade.is_some_and(|trade| is_honoured(order, trade)),
     };
     is_equal.then_some(()).ok_or_else(|| {

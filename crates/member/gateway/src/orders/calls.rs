@@ -15,7 +15,7 @@ use crate::{
         OrderState, OrderStatus, Reply,
     },
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
-    finished::{Finished, Outcome},
+    finished::{Fingerprint, Finished, Outcome},
     identity::{check_repetition, compute_fingerprint, open_fingerprint},
     reads::Reads,
     storage::{LogRecord, StoredOrder},
@@ -49,13 +49,7 @@ impl Orders {
         order: NewOrder,
     ) -> CallResult {
         let nullifier = compute_nullifier(context, account, &order.order_id);
-        let (fingerprint, first_sequence) = if let Some(open) = self.orders.get(&nullifier) {
-            (Some(compute_fingerprint(&open.stored.order)), None)
-        } else if let Some(trade) = context.accounts[account].pending_trades.get(&nullifier) {
-            (trade.order.as_ref().map(|order| order.fingerprint), Some(trade.first_sequence))
-        } else if let Some(Finished { fingerprint, outcome }) = context.finished.get(&nullifier) {
-            (fingerprint, outcome.get_sequences().map(|(first_sequence, _)| first_sequence))
-        } else {
+        let Some((fingerprint, first_sequence)) = self.find_original(context, account, &nullifier) else {
             return self.accept_order(context, caller, account, nullifier, order);
         };
         if let (None, Some(sequence)) = (fingerprint, first_sequence) {
@@ -63,6 +57,23 @@ impl Orders {
         }
         check_repetition(&order, fingerprint, None)?;
         self.get_order(context, reads, caller, account, order.order_id)
+    }
+
+    /// Returns the fingerprint of the known order with `nullifier`, and the account sequence of its trade's first event.
+    fn find_original(
+        &self,
+        context: &Context,
+        account: AccountIndex,
+        nullifier: &Nullifier,
+    ) -> Option<(Option<Fingerprint>, Option<u64>)> {
+        if let Some(open) = self.orders.get(nullifier) {
+            return Some((Some(compute_fingerprint(&open.stored.order)), None));
+        }
+        if let Some(trade) = context.accounts[account].pending_trades.get(nullifier) {
+            return Some((trade.order.as_ref().map(|order| order.fingerprint), Some(trade.first_sequence)));
+        }
+        let Finished { fingerprint, outcome } = context.finished.get(nullifier)?;
+        Some((fingerprint, outcome.get_sequences().map(|(first_sequence, _)| first_sequence)))
     }
 
     fn accept_order(
@@ -118,12 +129,14 @@ impl Orders {
 
     pub fn check_order(&self, context: &Context, account: AccountIndex, order: &NewOrder) -> CallResult {
         let nullifier = compute_nullifier(context, account, &order.order_id);
-        let is_new = !self.orders.contains_key(&nullifier)
-            && !context.accounts[account].pending_trades.contains_key(&nullifier)
-            && context.finished.get(&nullifier).is_none();
-        if is_new {
-            self.check_new_order(context, account, order)?;
+        let original = self.find_original(context, account, &nullifier);
+        match original {
+            None => self.check_new_order(context, account, order)?,
+            // Only the ledger has this trade's terms, which a submission reads.
+            Some((None, Some(_))) => {}
+            Some((fingerprint, _)) => check_repetition(order, fingerprint, None)?,
         }
+        let is_new = original.is_none();
         Ok(Some(Reply::OrderChecked { is_new }))
     }
 

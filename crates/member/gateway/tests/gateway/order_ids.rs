@@ -142,3 +142,26 @@ fn refuse_an_id_with_a_control_character() {
         }
     }
 }
+
+#[test]
+fn accept_a_repeat_that_lists_its_dealers_in_another_sequence() {
+    let mut fixture = Fixture::new_funded(1);
+    let mut order = create_order("a", MILLION, Mode::Proven);
+    order.dealers = vec![parse_member(DEALERS[1]), parse_member(DEALERS[0])];
+    fixture.submit_order(&order).unwrap();
+    let trade = fixture.wait_for_settlement("a", DEALERS[1]);
+    order.dealers.reverse();
+    assert_eq!(fixture.submit_order(&order).unwrap().status.state, OrderState::Traded(trade));
+}
+
+#[test]
+fn report_a_conflict_when_an_order_is_only_checked() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    let results = [MILLION, MILLION + 1].map(|quantity| {
+        let (member, order) = (parse_member(CLIENT), create_order("a", quantity, Mode::Proven));
+        fixture.send_call(CLIENT, Call::CheckOrder { member, order }).map(drop).map_err(|error| error.code)
+    });
+    assert_eq!(results, [Ok(()), Err(ErrorCode::Conflict)]);
+}

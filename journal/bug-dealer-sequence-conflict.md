@@ -1,0 +1,11 @@
+# A repeated order conflicted if it listed its dealers in another sequence
+
+**Found by** an independent model tester of the members' clients. The command line sorts dealers and REST does not, so a settled order was `not_accepted` through the other.
+
+**Cause.** The fingerprint covered the list as given.
+
+**Fix.** It covers the sorted set. A stored fingerprint of an unsorted list still matches a repeat with that same list.
+
+**Cost.** One more copy of an order for each fingerprint; not measured alone.
+
+**Test.** `accept_a_repeat_that_lists_its_dealers_in_another_sequence`.

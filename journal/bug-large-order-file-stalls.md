@@ -1,0 +1,11 @@
+# `order submit-file` stalled after a large file
+
+**Found by** an independent model tester of the members' clients. With 160,000 failing orders the command still ran 60 s after all were final.
+
+**Cause.** After the event stream was reset, the command read each order in turn, and each read of a failure waits for a sync.
+
+**Fix.** It reads 256 orders at a time, which share their syncs.
+
+**Cost.** None.
+
+**Test.** The tester's script with 160,000 orders. The suite has no test of it, since only its duration differs.
