@@ -129,9 +129,9 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
             .context(advice.unwrap_or_else(|| format!("{} is NOT a valid disclosure", file.display())))
     })?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
-    let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)
+    let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)?
         .remove_columns(&["order_id", "reference"]);
-    let (quotes, currency_values) = (create_quote_table(&trade, &market), list_currency_values(&disclosure));
+    let (quotes, currency_values) = (create_quote_table(&trade, &market)?, list_currency_values(&disclosure));
     if format.json {
         let (lines, quotes) = (lines.into_json_rows(), quotes.into_json_rows());
         return print_json(&json!({ "lines": lines, "quotes": quotes, "currency_values": currency_values }));
@@ -194,8 +194,8 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
 }
 
 /// Has one row for each quote. A package's row lists the price of every line.
-fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Table<'a> {
-    let currency = AssetFormat::from_id(market, &trade.lines[0].convert_to_listed(market).assets.cash_asset);
+fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Result<Table<'a>> {
+    let currency = AssetFormat::from_id(market, &trade.lines[0].convert_to_listed(market).assets.cash_asset)?;
     let rows = trade.quotes.iter().enumerate().map(move |(index, quote)| {
         let (outcome, dealer) =
             if index == 0 { ("won", trade.reference.dealer) } else { ("lost", quote.reported_dealer) };
@@ -222,7 +222,7 @@ fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Tabl
             currency.name.clone(),
         ]
     });
-    Table::new(
+    Ok(Table::new(
         [
             Text("outcome"),
             Text("dealer"),
@@ -233,7 +233,7 @@ fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Tabl
             Text("currency"),
         ],
         rows,
-    )
+    ))
 }
 
 /// Returns the value of each currency of a package. Only a losing quote certifies them.

@@ -5,7 +5,7 @@ use vireo_decision::drop_copy::TradeTerms;
 use vireo_market::Market;
 use vireo_protocol::VenueId;
 use vireo_reports::{
-    AssetFormat, TradeLine, format_time, get_account_name,
+    TradeLine, format_time, get_account_name,
     table::{
         Column::{Decimal, Integer, Text},
         Table,
@@ -71,7 +71,7 @@ pub(super) fn create_trade_table<'a>(
                 get_account_name(market, &terms.dealer),
                 instrument.id.to_string(),
                 line.assets.side.get_keyword().to_owned(),
-                AssetFormat::from_id(market, &line.assets.traded_asset).format_amount(line.quantity.into()),
+                instrument.format_quantity(line.quantity),
                 instrument.format_price(pricing.price),
                 instrument.format_accrued(pricing.accrued),
                 instrument.format_cash(line.cash),

@@ -90,7 +90,7 @@ pub async fn reconcile_supply(
     }
     let (mut difference_count, mut unknown_count) = (0, 0);
     let create_row = |(asset, supply): (&Asset, &Supply)| {
-        let asset_format = AssetFormat::from_asset(&market, asset);
+        let asset_format = AssetFormat::from_asset(&market, asset)?;
         let format_amount = |amount: Option<u128>| {
             amount.map(|amount| asset_format.format_amount(amount)).unwrap_or_default()
         };
@@ -99,16 +99,16 @@ pub async fn reconcile_supply(
         let difference = held.zip(outstanding).map(|(held, outstanding)| held as i128 - outstanding as i128);
         difference_count += usize::from(difference.is_some_and(|difference| difference != 0));
         unknown_count += usize::from(outstanding.is_none());
-        [
+        Ok([
             asset.to_string(),
             format_amount(supply.deposited),
             format_amount(Some(supply.withdrawn)),
             format_amount(outstanding),
             format_amount(held),
             difference.map(|difference| asset_format.format_signed_amount(difference)).unwrap_or_default(),
-        ]
+        ])
     };
-    let rows: Vec<_> = supplies.iter().map(create_row).collect();
+    let rows: Vec<_> = supplies.iter().map(create_row).collect::<Result<_>>()?;
     let columns = [
         Text("asset"),
         Decimal("deposited"),
@@ -130,7 +130,8 @@ pub async fn reconcile_supply(
     Ok(if difference_count + unknown_count > 0 { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_> {
+fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Result<Table<'_>> {
+    let formats = AssetFormat::index_assets(market, movements.iter().map(|movement| movement.asset))?;
     let columns = [
         Integer("index"),
         Integer("height"),
@@ -144,8 +145,8 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_>
         Text("status"),
         Text("nullifier"),
     ];
-    let create_row = |movement: Movement| {
-        let asset = AssetFormat::from_id(market, &movement.asset);
+    let create_row = move |movement: Movement| {
+        let asset = &formats[&movement.asset];
         [
             movement.index.to_string(),
             movement.height.to_string(),
@@ -160,7 +161,7 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Table<'_>
             movement.nullifier.to_string(),
         ]
     };
-    Table::new(columns, movements.into_iter().map(create_row))
+    Ok(Table::new(columns, movements.into_iter().map(create_row)))
 }
 
 pub async fn print_movements(
@@ -179,7 +180,7 @@ pub async fn print_movements(
             .await?;
         if page.is_empty() {
             return format
-                .print_table(create_movement_table(&network.load_market()?, movements), &detail_columns);
+                .print_table(create_movement_table(&network.load_market()?, movements)?, &detail_columns);
         }
         movements.extend(page);
     }

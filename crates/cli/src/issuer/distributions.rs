@@ -67,7 +67,7 @@ pub async fn print_distributions(BondArguments { instrument, network, format }: 
     let (market, client) = (network.load_market()?, connect_to_issuer(&network).await?);
     let instrument = find_bond(&market, &instrument)?;
     read_supplies(&network, &client).await?;
-    let unit = AssetFormat::from_asset(&market, &Asset::Bond(instrument.clone()));
+    let unit = AssetFormat::from_asset(&market, &Asset::Bond(instrument.clone()))?;
     let rows = client.list_distributions(instrument).await?.into_iter().map(|status| {
         [
             status.distribution.to_string(),

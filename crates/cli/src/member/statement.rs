@@ -2,14 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use vireo_gateway::api::MAX_NULLIFIERS_PER_CALL;
 use vireo_market::Market;
-use vireo_protocol::Party;
+use vireo_protocol::{ChangeAction, Party};
 use vireo_reports::{
-    BlockTime, Checkpoint, OrderIds, Statement, StatementBuilder, Viewer, create_balance_table, format_time,
-    get_account_name, write_statement_files,
+    BlockTime, Checkpoint, OrderIds, Statement, StatementBuilder, StatementError, Viewer,
+    create_balance_table, format_time, get_account_name, write_statement_files,
 };
 
 use super::{order_file::read_order_ids, retry_call};
@@ -112,16 +112,17 @@ pub async fn read_statement(
     viewer: &Viewer,
     period: &Period,
 ) -> Result<Statement> {
-    finish_statement(read_period(network, market, viewer, period).await?)
+    let (builder, is_market_behind) = read_period(network, market, viewer, period).await?;
+    finish_statement(builder, market, is_market_behind)
 }
 
-/// Downloads, verifies and applies the account's receipts.
+/// Downloads, verifies and applies the account's receipts. Also returns whether `market` lacks an update up to the closing height.
 async fn read_period<'a>(
     network: &NetworkFiles,
     market: &'a Market,
     viewer: &'a Viewer,
     period: &Period,
-) -> Result<StatementBuilder<'a>> {
+) -> Result<(StatementBuilder<'a>, bool)> {
     let read_checkpoint = |path| Checkpoint::read_file(path, network.configuration.get_network_id());
     let checkpoint = period.after_checkpoint.as_deref().map(read_checkpoint).transpose()?;
     let (opening_option, opening_height) = match &checkpoint {
@@ -160,19 +161,28 @@ async fn read_period<'a>(
             StatementBuilder::new(viewer, market, opening, closing)?
         }
     };
-    let first_sequence = builder.get_next_sequence();
+    let (first_sequence, configuration) = (builder.get_next_sequence(), ledger.get_configuration().clone());
     ledger
         .visit_receipts(viewer.account, first_sequence, closing_height, |withheld_count, receipts| {
             (0..withheld_count).for_each(|_| builder.skip_record());
             Ok(builder.apply_receipts(receipts)?)
         })
         .await?;
-    Ok(builder)
+    let updates = configuration.list_changes().iter().filter(|certified| {
+        certified.get_header().height <= closing_height
+            && matches!(certified.get_change().action, ChangeAction::ChangeMarket { .. })
+    });
+    Ok((builder, updates.count() > market.history.updates.len()))
 }
 
-/// Warns of anything that the receipts leave unknown.
-fn finish_statement(builder: StatementBuilder) -> Result<Statement> {
-    let statement = builder.finish()?;
+/// Fails if a missing market update may explain a part of the statement, and warns of anything else that is unknown.
+fn finish_statement(builder: StatementBuilder, market: &Market, is_market_behind: bool) -> Result<Statement> {
+    const MISSING_UPDATE: &str = "this directory lacks a market update that the report needs; start the member's gateway and run \
+                                  `vireo market fetch`, or put an operator's market-updates.json beside market.json";
+    let statement = match builder.finish() {
+        result @ Err(StatementError::UnknownAsset(_)) => result.context(MISSING_UPDATE)?,
+        result => result?,
+    };
     if statement.unreadable_note_count > 0 {
         eprintln!(
             "warning: no balance includes {} notes that their memos do not open",
@@ -181,6 +191,14 @@ fn finish_statement(builder: StatementBuilder) -> Result<Statement> {
     }
     let lines = statement.trades.iter().flat_map(|trade| &trade.lines);
     let unpriced_count = lines.filter(|line| line.pricing.is_none()).count();
+    let mut accounts = (statement.trades.iter().map(|trade| trade.counterparty))
+        .chain(statement.movements.iter().map(|movement| movement.counterparty))
+        .chain([statement.account]);
+    let is_named = |account| {
+        market.get_member_by_account(&account).is_some()
+            || market.issuers.iter().any(|issuer| issuer.account == account)
+    };
+    ensure!(!is_market_behind || (unpriced_count == 0 && accounts.all(is_named)), MISSING_UPDATE);
     if unpriced_count > 0 {
         eprintln!(
             "warning: {unpriced_count} trade lines have no price, principal or accrued interest, because these do \
@@ -206,9 +224,9 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
     }
     let network = report.account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, report.account.load_viewer(&network)?);
-    let builder = read_period(&network, &market, &viewer, &report.period).await?;
+    let (builder, is_market_behind) = read_period(&network, &market, &viewer, &report.period).await?;
     let checkpoint = arguments.save_checkpoint.as_ref().map(|path| (path, builder.create_checkpoint()));
-    let statement = finish_statement(builder)?;
+    let statement = finish_statement(builder, &market, is_market_behind)?;
     let order_ids = report.order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     let file_count =
         write_statement_files(&statement, &market, &order_ids, arguments.confirmations, output_directory)?;
@@ -217,7 +235,7 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
     }
 
     let (account, balances) =
-        (get_account_name(&market, &viewer.account), create_balance_table(&statement, &market));
+        (get_account_name(&market, &viewer.account), create_balance_table(&statement, &market)?);
     let Statement { opening, closing, .. } = statement;
     if report.format.json {
         return print_json(&json!({

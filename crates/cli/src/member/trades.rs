@@ -55,7 +55,7 @@ async fn list_trades(arguments: ReportArguments) -> Result<()> {
     let statement = read_statement(&network, &market, &viewer, &period).await?;
     let order_ids = order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     format.print_table(
-        create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids),
+        create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids)?,
         &BLOTTER_DETAIL_COLUMNS,
     )
 }

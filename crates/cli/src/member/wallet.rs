@@ -153,8 +153,8 @@ async fn print_balances(BalancesArguments { min_height, caller, format }: Balanc
         Integer("height"),
     ];
     let rows = balances.assets.iter().map(|balance| {
-        let asset = AssetFormat::from_asset(&market, &balance.asset);
-        [
+        let asset = AssetFormat::from_asset(&market, &balance.asset)?;
+        Ok([
             asset.name.clone(),
             asset.format_amount(balance.available),
             asset.format_amount(balance.reserved),
@@ -162,9 +162,9 @@ async fn print_balances(BalancesArguments { min_height, caller, format }: Balanc
             asset.format_amount(balance.incoming),
             balance.note_count.to_string(),
             balances.complete.height.to_string(),
-        ]
+        ])
     });
-    format.print_table(Table::new(columns, rows), &["note_count", "height"])
+    format.print_table(Table::new(columns, rows.collect::<Result<Vec<_>>>()?), &["note_count", "height"])
 }
 
 async fn submit_payment(
@@ -214,7 +214,7 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
 
     let (account, height, order_ids) =
         (get_account_name(&market, &viewer.account), statement.closing.height, OrderIds::new());
-    let balances = create_balance_table(&statement, &market).remove_columns(&[
+    let balances = create_balance_table(&statement, &market)?.remove_columns(&[
         "opening",
         "credits",
         "debits",
@@ -222,7 +222,7 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
         "opening_height",
         "closing_height",
     ]);
-    let claims = create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids);
+    let claims = create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids)?;
     if format.json {
         return print_json(&json!({
             "account": account,

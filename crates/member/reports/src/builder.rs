@@ -15,12 +15,12 @@ use vireo_market::{Asset, Market};
 use vireo_protocol::{
     AssetId, Event, Mode, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream, TradeEffects,
 };
-use vireo_prover::PaymentTerms;
+use vireo_prover::{PaymentTerms, TermsItem};
 use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
 
 use crate::{
-    BlockTime, Checkpoint, Holding, Movement, MovementKind, PaymentLabels, Statement, Trade, TradeLine,
-    TradeState, Viewer,
+    AssetFormat, BlockTime, Checkpoint, Holding, Movement, MovementKind, PaymentLabels, Statement, Trade,
+    TradeLine, TradeState, UnknownAsset, Viewer,
 };
 
 /// The number of events whose openings share one batch verification, and so one thread.
@@ -40,6 +40,8 @@ pub enum StatementError {
     MissingReceipt { height: u64, expected_sequence: u64 },
     #[error("the movements of asset {0} do not lead from its opening to its closing balance")]
     Unreconciled(AssetId),
+    #[error(transparent)]
+    UnknownAsset(#[from] UnknownAsset),
 }
 
 /// The net change of the account's notes in one event.
@@ -67,7 +69,7 @@ pub struct StatementBuilder<'a> {
     /// Each with the position of its acceptance in the account's stream.
     final_trades: Vec<(u64, Trade)>,
     movements: Vec<Movement>,
-    payment_labels: BTreeMap<Nullifier, PaymentLabels>,
+    payment_labels: BTreeMap<(Nullifier, Option<u16>), PaymentLabels>,
 }
 
 fn open_receipts<'a>(
@@ -195,6 +197,8 @@ impl<'a> StatementBuilder<'a> {
         let mut trades = self.final_trades;
         trades.extend(self.pending_claims.into_values().map(|claim| (claim.sequence, claim.trade)));
         trades.sort_unstable_by_key(|(sequence, _)| *sequence);
+        let traded_assets = trades.iter().flat_map(|(_, trade)| trade.list_assets());
+        AssetFormat::index_assets(self.market, holdings.keys().copied().chain(traded_assets))?;
         Ok(Statement {
             account: self.viewer.account,
             opening: self.opening,
@@ -318,13 +322,14 @@ impl<'a> StatementBuilder<'a> {
 
     fn record_settlement(&mut self, claim: &PendingClaim, block: BlockTime) {
         let Trade { nullifier, party, counterparty, .. } = claim.trade;
-        let mut add_movement = |kind, line_number, settlement_date, asset, amount| {
+        let mut add_movement = |kind, (line_number, entry_number), settlement_date, asset, amount| {
             if amount != 0 {
                 self.movements.push(Movement {
                     kind,
                     block,
                     nullifier,
                     line_number,
+                    entry_number,
                     settlement_date,
                     counterparty,
                     asset,
@@ -341,19 +346,28 @@ impl<'a> StatementBuilder<'a> {
                 let (asset, amount) = line.assets.select_leg(payer, line.quantity, line.cash);
                 add_movement(
                     kind,
-                    Some(line_number),
+                    (Some(line_number), None),
                     Some(line.settlement_date),
                     asset,
                     sign * i128::from(amount),
                 );
             }
         }
-        for (&asset, &amount) in &claim.funding_deltas {
-            add_movement(MovementKind::Unreadable, None, None, asset, amount);
+        for ((&asset, &amount), number) in claim.funding_deltas.iter().zip(1..) {
+            let entry_number = (claim.funding_deltas.len() > 1).then_some(number);
+            add_movement(MovementKind::Unreadable, (None, entry_number), None, asset, amount);
         }
     }
 
-    fn open_labels(&self, effects: &PaymentEffects) -> PaymentLabels {
+    /// Divides each of `deltas` among the deposits of a batch, and adds the sender's labels.
+    fn list_entries(
+        &self,
+        effects: &PaymentEffects,
+        deltas: NoteDeltas,
+    ) -> Vec<(AssetId, i128, PaymentLabels)> {
+        if deltas.is_empty() {
+            return Vec::new();
+        }
         let Viewer { account, viewing_key, .. } = self.viewer;
         let terms = PaymentTerms::open_with_viewing_key(
             effects,
@@ -362,12 +376,21 @@ impl<'a> StatementBuilder<'a> {
             self.market,
             &mut rand::rng(),
         );
-        let first_id = terms.items.first().and_then(|item| item.id.clone());
-        let is_common = terms.items.iter().all(|item| item.id == first_id);
-        PaymentLabels {
-            payment_id: first_id.filter(|_| is_common),
-            reference: terms.get_reference().to_owned(),
+        let mut items = BTreeMap::<_, Vec<_>>::new();
+        for TermsItem { id, asset, amount } in terms.items.iter().filter(|item| item.amount != Some(0)) {
+            items.entry(*asset).or_default().push((id.clone(), amount.map_or(0, i128::from)));
         }
+        let mut entries = Vec::new();
+        for (asset, delta) in deltas {
+            let mut parts = items.remove(&asset).unwrap_or_default();
+            if parts.iter().map(|(_, amount)| amount).sum::<i128>() != delta {
+                parts = vec![(terms.items.first().and_then(|item| item.id.clone()), delta)];
+            }
+            entries.extend(parts.into_iter().map(|(payment_id, amount)| {
+                (asset, amount, PaymentLabels { payment_id, reference: terms.get_reference().to_owned() })
+            }));
+        }
+        entries
     }
 
     /// A split has no delta, and so no movement.
@@ -383,19 +406,27 @@ impl<'a> StatementBuilder<'a> {
             PaymentKind::Withdrawal if effects.sender == account => MovementKind::Withdrawal,
             PaymentKind::Withdrawal | PaymentKind::Transfer => MovementKind::Transfer,
         };
-        let nullifier = effects.nullifier;
-        if deltas.keys().any(|asset| matches!(self.market.get_asset(asset), Some(Asset::Currency(_)))) {
-            self.payment_labels.insert(nullifier, self.open_labels(effects));
+        let (nullifier, entries) = (effects.nullifier, self.list_entries(effects, deltas));
+        let is_cash = |asset: &AssetId| matches!(self.market.get_asset(asset), Some(Asset::Currency(_)));
+        let (cash_count, mut entry_numbers) =
+            (entries.iter().filter(|(asset, ..)| is_cash(asset)).count(), 1..);
+        for (asset, amount, labels) in entries {
+            let mut entry_number = None;
+            if is_cash(&asset) {
+                entry_number = entry_numbers.next().filter(|_| cash_count > 1);
+                self.payment_labels.insert((nullifier, entry_number), labels);
+            }
+            self.movements.push(Movement {
+                kind: get_kind(amount),
+                block,
+                nullifier,
+                line_number: None,
+                entry_number,
+                settlement_date: None,
+                counterparty,
+                asset,
+                amount,
+            });
         }
-        self.movements.extend(deltas.into_iter().map(|(asset, amount)| Movement {
-            kind: get_kind(amount),
-            block,
-            nullifier,
-            line_number: None,
-            settlement_date: None,
-            counterparty,
-            asset,
-            amount,
-        }));
     }
 }

@@ -9,6 +9,7 @@ use std::{
 
 use rayon::prelude::*;
 use vireo_market::{Asset, Market};
+use vireo_runtime::sync_directory;
 
 use crate::{
     Movement, OrderIds, Statement, create_balance_table, create_blotter_table, create_movement_table,
@@ -26,7 +27,7 @@ pub struct WriteError {
 
 type WriteContent<'a, W = BufWriter<File>> = Box<dyn Fn(&mut W) -> io::Result<()> + Send + Sync + 'a>;
 
-/// Creates `output_directory` with mode 0700 and all its files, or nothing. It must be absent or empty.
+/// Creates `output_directory` with mode 0700 and all its files, synced, or nothing. It must be absent or empty.
 ///
 /// `with_confirmations` adds a sese.025 for each settled bond line, and a camt.054 for each trade or payment that
 /// moved cash. Returns the number of files.
@@ -53,13 +54,13 @@ pub fn list_statement_files<'a, W: Write>(
         (
             "blotter.csv".into(),
             Box::new(|file| {
-                create_blotter_table(&statement.account, &statement.trades, market, order_ids)
+                create_blotter_table(&statement.account, &statement.trades, market, order_ids)?
                     .remove_columns(&["price_32nds"])
                     .write_csv(file)
             }),
         ),
-        ("balances.csv".into(), Box::new(|file| create_balance_table(statement, market).write_csv(file))),
-        ("movements.csv".into(), Box::new(|file| create_movement_table(statement, market).write_csv(file))),
+        ("balances.csv".into(), Box::new(|file| create_balance_table(statement, market)?.write_csv(file))),
+        ("movements.csv".into(), Box::new(|file| create_movement_table(statement, market)?.write_csv(file))),
         ("semt.002.xml".into(), Box::new(|file| iso20022::write_holdings_report(statement, market, file))),
     ];
     if iso20022::has_cash_holdings(statement, market) {
@@ -96,6 +97,7 @@ fn write_directory(output_directory: &Path, files: &[(String, WriteContent)]) ->
     let create_error = |source| WriteError { path: output_directory.to_owned(), source };
     let absolute_path = std::path::absolute(output_directory).map_err(create_error)?;
     let parent = absolute_path.parent().unwrap_or(&absolute_path);
+    let created_count = parent.ancestors().take_while(|path| !path.exists()).count();
     fs::create_dir_all(parent).map_err(create_error)?;
     let staging = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(parent);
     let mut staging = staging.map_err(create_error)?;
@@ -104,11 +106,12 @@ fn write_directory(output_directory: &Path, files: &[(String, WriteContent)]) ->
             let mut file =
                 BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create_new(staging.path().join(name))?);
             write_content(&mut file)?;
-            file.flush()
+            file.into_inner()?.sync_all()
         };
         write_file().map_err(|source| WriteError { path: output_directory.join(name), source })
     })?;
+    sync_directory(staging.path()).map_err(create_error)?;
     fs::rename(staging.path(), output_directory).map_err(create_error)?;
     staging.disable_cleanup(true);
-    Ok(())
+    parent.ancestors().take(created_count + 1).try_for_each(sync_directory).map_err(create_error)
 }

@@ -1,5 +1,10 @@
 //! The text forms of assets, amounts, prices, accounts and times.
 
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+};
+
 use jiff::Timestamp;
 use vireo_crypto::PublicKey;
 use vireo_market::{Asset, Instrument, InstrumentKind, Market};
@@ -12,17 +17,37 @@ pub struct AssetFormat {
     pub minor_digits: u32,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this copy of the market does not list asset {0}, so its decimals are unknown; a market update is missing"
+)]
+pub struct UnknownAsset(String);
+
+impl From<UnknownAsset> for io::Error {
+    fn from(error: UnknownAsset) -> Self {
+        Self::other(error)
+    }
+}
+
 impl AssetFormat {
-    /// An asset that the market file does not list is named by its id, and counted in minor units.
-    pub fn from_id(market: &Market, asset_id: &AssetId) -> Self {
-        match market.get_asset(asset_id) {
-            Some(asset) => Self::from_asset(market, asset),
-            None => Self { name: asset_id.to_string(), minor_digits: 0 },
-        }
+    pub fn from_id(market: &Market, asset_id: &AssetId) -> Result<Self, UnknownAsset> {
+        Self::from_asset(
+            market,
+            market.get_asset(asset_id).ok_or_else(|| UnknownAsset(asset_id.to_string()))?,
+        )
     }
 
-    pub fn from_asset(market: &Market, asset: &Asset) -> Self {
-        Self { name: asset.as_str().to_owned(), minor_digits: market.get_minor_digits(asset).unwrap_or(0) }
+    pub fn from_asset(market: &Market, asset: &Asset) -> Result<Self, UnknownAsset> {
+        let minor_digits = market.get_minor_digits(asset).ok_or_else(|| UnknownAsset(asset.to_string()))?;
+        Ok(Self { name: asset.as_str().to_owned(), minor_digits })
+    }
+
+    pub fn index_assets(
+        market: &Market,
+        asset_ids: impl IntoIterator<Item = AssetId>,
+    ) -> Result<HashMap<AssetId, Self>, UnknownAsset> {
+        let asset_ids = HashSet::<_>::from_iter(asset_ids).into_iter();
+        asset_ids.map(|id| Ok((id, Self::from_id(market, &id)?))).collect()
     }
 
     /// Formats `amount` minor units in major units. A total of many notes can exceed 64 bits.

@@ -16,7 +16,7 @@ mod viewer;
 pub use builder::{StatementBuilder, StatementError};
 pub use checkpoint::Checkpoint;
 pub use files::{WriteError, list_statement_files, write_statement_files};
-pub use format::{AssetFormat, format_thirty_seconds, format_time, get_account_name};
+pub use format::{AssetFormat, UnknownAsset, format_thirty_seconds, format_time, get_account_name};
 pub use rows::{OrderIds, create_balance_table, create_blotter_table, create_movement_table};
 pub use statement::*;
 pub use viewer::Viewer;

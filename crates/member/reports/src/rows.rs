@@ -8,7 +8,7 @@ use vireo_protocol::Nullifier;
 use vireo_tables::Keyword;
 
 use crate::{
-    AssetFormat, Movement, Statement, Trade, TradeLine,
+    AssetFormat, Movement, Statement, Trade, TradeLine, UnknownAsset,
     format::format_reference,
     format_thirty_seconds, format_time, get_account_name,
     table::{
@@ -30,7 +30,8 @@ pub fn create_blotter_table<'a>(
     trades: &'a [Trade],
     market: &'a Market,
     order_ids: &'a OrderIds,
-) -> Table<'a> {
+) -> Result<Table<'a>, UnknownAsset> {
+    let formats = AssetFormat::index_assets(market, trades.iter().flat_map(Trade::list_assets))?;
     let columns = [
         Text("order_id"),
         Integer("line"),
@@ -58,11 +59,10 @@ pub fn create_blotter_table<'a>(
         let (line, line_number) = numbered_line.unzip();
         let line = line.map(|line| line.convert_to_listed(market));
         let instrument = line.and_then(|line| market.get_instrument_by_assets(&line.assets));
-        let traded =
-            line.map(|line| (AssetFormat::from_id(market, &line.assets.traded_asset), line.quantity));
-        let cash = line.map(|line| (AssetFormat::from_id(market, &line.assets.cash_asset), line.cash));
+        let traded = line.map(|line| (&formats[&line.assets.traded_asset], line.quantity));
+        let cash = line.map(|line| (&formats[&line.assets.cash_asset], line.cash));
         let priced = instrument.zip(line.and_then(|line| line.pricing));
-        let format_leg = |leg: &Option<(AssetFormat, u64)>| {
+        let format_leg = |leg: &Option<(&AssetFormat, u64)>| {
             format_optional(leg.as_ref().map(|(asset, amount)| asset.format_amount((*amount).into())))
         };
         [
@@ -97,13 +97,14 @@ pub fn create_blotter_table<'a>(
     };
     let rows = trades.iter().flat_map(move |trade| {
         let lines = trade.lines.iter().zip(1..).map(Some).chain(trade.lines.is_empty().then_some(None));
-        lines.map(move |line| create_row(trade, line))
+        lines.map(move |line| (trade, line))
     });
-    Table::new(columns, rows)
+    Ok(Table::new(columns, rows.map(move |(trade, line)| create_row(trade, line))))
 }
 
 /// Returns a row for each asset, in order of name.
-pub fn create_balance_table(statement: &Statement, market: &Market) -> Table<'static> {
+pub fn create_balance_table(statement: &Statement, market: &Market) -> Result<Table<'static>, UnknownAsset> {
+    let formats = AssetFormat::index_assets(market, statement.holdings.keys().copied())?;
     let columns = [
         Text("asset"),
         Decimal("opening"),
@@ -118,7 +119,7 @@ pub fn create_balance_table(statement: &Statement, market: &Market) -> Table<'st
     ];
     let mut rows: Vec<_> = (statement.holdings.iter())
         .map(|(asset_id, holding)| {
-            let asset = AssetFormat::from_id(market, asset_id);
+            let asset = &formats[asset_id];
             [
                 asset.name.clone(),
                 asset.format_amount(holding.opening),
@@ -134,11 +135,16 @@ pub fn create_balance_table(statement: &Statement, market: &Market) -> Table<'st
         })
         .collect();
     rows.sort_unstable();
-    Table::new(columns, rows)
+    Ok(Table::new(columns, rows))
 }
 
 /// Returns a row for each movement. Amounts are unsigned, and are a credit or a debit from the account's side.
-pub fn create_movement_table<'a>(statement: &'a Statement, market: &'a Market) -> Table<'a> {
+pub fn create_movement_table<'a>(
+    statement: &'a Statement,
+    market: &'a Market,
+) -> Result<Table<'a>, UnknownAsset> {
+    let formats =
+        AssetFormat::index_assets(market, statement.movements.iter().map(|movement| movement.asset))?;
     let columns = [
         Integer("height"),
         Text("time"),
@@ -150,8 +156,8 @@ pub fn create_movement_table<'a>(statement: &'a Statement, market: &'a Market) -
         Decimal("debit"),
         Text("nullifier"),
     ];
-    let create_row = |movement: &Movement| {
-        let asset = AssetFormat::from_id(market, &movement.asset);
+    let create_row = move |movement: &Movement| {
+        let asset = &formats[&movement.asset];
         let amount = asset.format_amount(movement.amount.unsigned_abs());
         let (credit, debit) =
             if movement.amount > 0 { (amount, String::new()) } else { (String::new(), amount) };
@@ -161,11 +167,11 @@ pub fn create_movement_table<'a>(statement: &'a Statement, market: &'a Market) -
             movement.kind.get_name().to_owned(),
             format_reference(&movement.nullifier, movement.line_number),
             get_account_name(market, &movement.counterparty),
-            asset.name,
+            asset.name.clone(),
             credit,
             debit,
             hex::encode(movement.nullifier.0),
         ]
     };
-    Table::new(columns, statement.movements.iter().map(create_row))
+    Ok(Table::new(columns, statement.movements.iter().map(create_row)))
 }

@@ -123,6 +123,12 @@ pub struct Trade {
     pub lines: Vec<TradeLine>,
 }
 
+impl Trade {
+    pub(crate) fn list_assets(&self) -> impl Iterator<Item = AssetId> {
+        self.lines.iter().flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset])
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MovementKind {
     /// A leg of a settled bond trade.
@@ -158,6 +164,8 @@ pub struct Movement {
     pub nullifier: Nullifier,
     /// Counted from 1. `None` for a payment.
     pub line_number: Option<u16>,
+    /// Counted from 1 among the cash movements without a line, if one payment or trade has several.
+    pub entry_number: Option<u16>,
     /// Of a trade's line. A payment has value from its block on.
     pub settlement_date: Option<Date>,
     pub counterparty: PublicKey,
@@ -169,7 +177,7 @@ pub struct Movement {
 /// What the sender of a payment wrote for its payee.
 #[derive(Clone, PartialEq, Eq)]
 pub struct PaymentLabels {
-    /// `None` for a batch of deposits with several ids, and for a payment that was signed under rules 1.
+    /// `None` for a payment that was signed under rules 1.
     pub payment_id: Option<String>,
     pub reference: String,
 }
@@ -207,8 +215,8 @@ pub struct Statement {
     pub trades: Vec<Trade>,
     /// In ledger order. The movements of one trade or payment are adjacent.
     pub movements: Vec<Movement>,
-    /// Of each payment in `movements` that moved cash.
-    pub payment_labels: BTreeMap<Nullifier, PaymentLabels>,
+    /// Of each cash movement of a payment, by its `nullifier` and `entry_number`.
+    pub payment_labels: BTreeMap<(Nullifier, Option<u16>), PaymentLabels>,
     /// The number of notes that no holding includes, because their memos do not open them.
     pub unreadable_note_count: u64,
 }

@@ -104,6 +104,12 @@ impl From<ApiError> for Error {
     }
 }
 
+impl From<vireo_reports::UnknownAsset> for Error {
+    fn from(error: vireo_reports::UnknownAsset) -> Self {
+        Self::new(ErrorCode::Unavailable, error)
+    }
+}
+
 impl From<BudgetExceeded> for Error {
     fn from(error: BudgetExceeded) -> Self {
         Self::new(ErrorCode::Overloaded, error)

@@ -31,17 +31,17 @@ fn group_by_currency<'a>(
     market: &Market,
     assets: impl Iterator<Item = AssetId>,
     movements: &'a [Movement],
-) -> Vec<(AssetFormat, AssetId, Vec<&'a Movement>)> {
+) -> io::Result<Vec<(AssetFormat, AssetId, Vec<&'a Movement>)>> {
     let currencies = assets.filter(|asset| is_currency(market, asset));
     let mut groups: BTreeMap<_, Vec<_>> = currencies.map(|asset| (asset, Vec::new())).collect();
     for movement in movements {
         groups.entry(movement.asset).and_modify(|group| group.push(movement));
     }
     let groups =
-        groups.into_iter().map(|(asset, group)| (AssetFormat::from_id(market, &asset), asset, group));
-    let mut groups: Vec<_> = groups.collect();
+        groups.into_iter().map(|(asset, group)| Ok((AssetFormat::from_id(market, &asset)?, asset, group)));
+    let mut groups: Vec<_> = groups.collect::<io::Result<_>>()?;
     groups.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    groups
+    Ok(groups)
 }
 
 /// Writes a camt.053.001.14 with one `Stmt` for each currency. It requires [`has_cash_holdings`].
@@ -55,7 +55,7 @@ pub fn write_cash_statement(
     XmlWriter::write_document(output, "camt.053.001.14", "BkToCstmrStmt", |writer| {
         write_group_header(writer, &compute_statement_id(statement, "camt.053"), closing)?;
         let assets = statement.holdings.keys().copied();
-        for (currency, asset, movements) in group_by_currency(market, assets, &statement.movements) {
+        for (currency, asset, movements) in group_by_currency(market, assets, &statement.movements)? {
             let holding = &statement.holdings[&asset];
             let credit_count = movements.iter().filter(|movement| movement.amount > 0).count();
             writer.write_group("Stmt", |writer| {
@@ -99,7 +99,7 @@ pub fn write_cash_notification(
     XmlWriter::write_document(output, "camt.054.001.14", "BkToCstmrDbtCdtNtfctn", |writer| {
         write_group_header(writer, &compute_id("camt.054"), block)?;
         let assets = movements.iter().map(|movement| movement.asset);
-        for (currency, _, movements) in group_by_currency(market, assets, movements) {
+        for (currency, _, movements) in group_by_currency(market, assets, movements)? {
             writer.write_group("Ntfctn", |writer| {
                 writer.write_text("Id", &compute_id(&currency.name))?;
                 write_account(writer, market, account, &currency)?;
@@ -185,7 +185,12 @@ fn write_entry(
     };
     let time = format_time(movement.block.wall_time_ms);
     let reference = format_reference(&movement.nullifier, movement.line_number);
-    let labels = statement.payment_labels.get(&movement.nullifier);
+    // Each of these has at most 35 characters.
+    let entry_reference = match movement.kind {
+        MovementKind::FxTrade => format!("{reference}{}", if is_credit { 'C' } else { 'D' }),
+        _ => format_reference(&movement.nullifier, movement.line_number.or(movement.entry_number)),
+    };
+    let labels = statement.payment_labels.get(&(movement.nullifier, movement.entry_number));
     let owner_id = labels.map_or(order_ids.get(&movement.nullifier), |labels| labels.payment_id.as_ref());
     let remittance = labels.map(|labels| &labels.reference).filter(|text| !text.is_empty()).or(owner_id);
     writer.write_group("Ntry", |writer| {
@@ -197,7 +202,7 @@ fn write_entry(
             Some(date) => writer.write_text("ValDt/Dt", &date.to_string())?,
             None => writer.write_text("ValDt/DtTm", &time)?,
         }
-        writer.write_text("AcctSvcrRef", &reference)?;
+        writer.write_text("AcctSvcrRef", &entry_reference)?;
         writer.write_group("BkTxCd/Domn", |writer| {
             writer.write_text("Cd", domain)?;
             writer.write_group("Fmly", |writer| {

@@ -28,8 +28,8 @@ fn is_bond(market: &Market, asset: &AssetId) -> bool {
 pub fn write_holdings_report(statement: &Statement, market: &Market, output: impl Write) -> io::Result<()> {
     let mut holdings: Vec<_> = (statement.holdings.iter())
         .filter(|(asset, holding)| is_bond(market, asset) && holding.closing > 0)
-        .map(|(asset, holding)| (AssetFormat::from_id(market, asset), asset, holding))
-        .collect();
+        .map(|(asset, holding)| Ok((AssetFormat::from_id(market, asset)?, asset, holding)))
+        .collect::<io::Result<_>>()?;
     holdings.sort_unstable_by(|left, right| left.0.cmp(&right.0));
     XmlWriter::write_document(output, "semt.002.001.12", "SctiesBalCtdyRpt", |writer| {
         writer.write_group("Pgntn", |writer| {
@@ -103,8 +103,8 @@ pub fn write_settlement_confirmation(
     output: impl Write,
 ) -> io::Result<()> {
     let BondSettlement { account, trade, line, settled, .. } = *settlement;
-    let [bond, currency] =
-        [line.assets.traded_asset, line.assets.cash_asset].map(|asset| AssetFormat::from_id(market, &asset));
+    let bond = AssetFormat::from_id(market, &line.assets.traded_asset)?;
+    let currency = AssetFormat::from_id(market, &line.assets.cash_asset)?;
     let is_buyer = line.get_side(trade.party) == Side::Buy;
     let (seller, buyer) =
         if is_buyer { (&trade.counterparty, account) } else { (account, &trade.counterparty) };

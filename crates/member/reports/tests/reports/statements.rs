@@ -1,7 +1,7 @@
 //! Balances, movements and their reconciliation.
 
 use vireo_protocol::{Mode, PaymentKind};
-use vireo_prover::testing::BOND_ID;
+use vireo_prover::testing::{BOND_ID, create_market_spec};
 use vireo_reports::{Checkpoint, Holding, MovementKind, Statement, StatementBuilder, StatementError, Viewer};
 
 use crate::fixture::{Fixture, create_viewer};
@@ -113,6 +113,23 @@ fn refuse_a_missing_receipt_and_a_foreign_key() {
     assert_eq!(
         fixture.try_create_statement(&foreign_viewer, 0, 1),
         Err(StatementError::WrongViewingKey(viewer.account))
+    );
+}
+
+#[test]
+fn refuse_a_statement_with_an_asset_that_the_market_does_not_list() {
+    let (fixture, mut spec) = (Fixture::with_trading_day(), create_market_spec());
+    spec.instruments.remove(0);
+    let (market, viewer) = (spec.try_into().unwrap(), create_viewer("client-0"));
+    let mut builder =
+        StatementBuilder::new(&viewer, &market, fixture.get_block_time(0), fixture.get_block_time(1))
+            .unwrap();
+    builder.apply_receipts(&fixture.chain.list_receipts(viewer.account)).unwrap();
+
+    let message = builder.finish().unwrap_err().to_string();
+
+    assert!(
+        message.contains(&format!("does not list asset {}", fixture.chain.network.get_asset_id(BOND_ID)))
     );
 }
 

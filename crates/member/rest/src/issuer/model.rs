@@ -82,9 +82,9 @@ pub(super) struct Movement {
 }
 
 impl Movement {
-    pub fn new(market: &Market, movement: api::Movement) -> Self {
-        let format = AssetFormat::from_id(market, &movement.asset);
-        Self {
+    pub fn new(market: &Market, movement: api::Movement) -> Result<Self> {
+        let format = AssetFormat::from_id(market, &movement.asset)?;
+        Ok(Self {
             cursor: (movement.index + 1).to_string(),
             height: movement.height,
             time: format_time(movement.wall_time_ms),
@@ -95,7 +95,7 @@ impl Movement {
             asset: format.name,
             id: movement.id,
             reference: movement.reference,
-        }
+        })
     }
 }
 
@@ -118,8 +118,8 @@ pub(super) struct Withdrawal {
 }
 
 impl Withdrawal {
-    pub fn new(market: &Market, movement: api::Movement) -> Self {
-        Self { status: movement.status.map(Into::into), movement: Movement::new(market, movement) }
+    pub fn new(market: &Market, movement: api::Movement) -> Result<Self> {
+        Ok(Self { status: movement.status.map(Into::into), movement: Movement::new(market, movement)? })
     }
 }
 
@@ -136,11 +136,16 @@ pub(super) struct AssetSupply {
 }
 
 impl AssetSupply {
-    pub fn new(market: &Market, asset: &Asset, supply: &api::Supply) -> Self {
-        let format = AssetFormat::from_asset(market, asset);
+    pub fn new(market: &Market, asset: &Asset, supply: &api::Supply) -> Result<Self> {
+        let format = AssetFormat::from_asset(market, asset)?;
         let [deposited, outstanding] =
             [supply.deposited, supply.get_outstanding()].map(|amount| Some(format.format_amount(amount?)));
-        Self { withdrawn: format.format_amount(supply.withdrawn), asset: format.name, deposited, outstanding }
+        Ok(Self {
+            withdrawn: format.format_amount(supply.withdrawn),
+            asset: format.name,
+            deposited,
+            outstanding,
+        })
     }
 }
 

@@ -89,7 +89,11 @@ pub(super) async fn list_withdrawals(
     let market = service.get_market();
     Ok(Json(Page {
         next_cursor: movements.get(limit).map(|movement| movement.index.to_string()),
-        items: movements.into_iter().take(limit).map(|movement| Withdrawal::new(&market, movement)).collect(),
+        items: movements
+            .into_iter()
+            .take(limit)
+            .map(|movement| Withdrawal::new(&market, movement))
+            .collect::<Result<_>>()?,
     }))
 }
 
@@ -101,7 +105,7 @@ pub(super) async fn list_withdrawals(
     responses(
         (status = 200, description = "The approval is final.", body = Applied),
         (status = 404, description = "`not_found`: no such withdrawal takes a decision.", body = ErrorResponse),
-        (status = 409, description = "`conflict`: the withdrawal is rejected.", body = ErrorResponse),
+        (status = 409, description = "`conflict`: the withdrawal is rejected, or was approved with another `reference`. `GET /v1/withdrawals` shows which.", body = ErrorResponse),
     ))]
 pub(super) async fn approve_withdrawal(
     service: Service,
@@ -119,7 +123,7 @@ pub(super) async fn approve_withdrawal(
     responses(
         (status = 200, description = "The refund is final.", body = Applied),
         (status = 404, description = "`not_found`: no such withdrawal takes a decision.", body = ErrorResponse),
-        (status = 409, description = "`conflict`: the withdrawal is approved.", body = ErrorResponse),
+        (status = 409, description = "`conflict`: the withdrawal is approved, or was rejected with another `reference`. `GET /v1/withdrawals` shows which.", body = ErrorResponse),
     ))]
 pub(super) async fn reject_withdrawal(
     service: Service,
@@ -164,7 +168,10 @@ pub(super) async fn list_movements(
         if !movements.is_empty() || Instant::now() >= deadline {
             let (market, next_cursor) =
                 (service.get_market(), (first_index + movements.len() as u64).to_string());
-            let items = movements.into_iter().map(|movement| Movement::new(&market, movement)).collect();
+            let items = movements
+                .into_iter()
+                .map(|movement| Movement::new(&market, movement))
+                .collect::<Result<_>>()?;
             return Ok(Json(MovementPage { items, next_cursor }));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -180,6 +187,9 @@ pub(super) async fn get_supply(
 ) -> Result<Json<Supply>> {
     let (height, supplies) = service.client.get_supply(parameters.min_height.unwrap_or(0)).await?;
     let market = service.get_market();
-    let assets = supplies.iter().map(|(asset, supply)| AssetSupply::new(&market, asset, supply)).collect();
+    let assets = supplies
+        .iter()
+        .map(|(asset, supply)| AssetSupply::new(&market, asset, supply))
+        .collect::<Result<_>>()?;
     Ok(Json(Supply { height, assets }))
 }

@@ -44,19 +44,19 @@ pub(crate) struct Balances {
 }
 
 impl Balances {
-    pub fn new(market: &Market, balances: api::Balances) -> Self {
+    pub fn new(market: &Market, balances: api::Balances) -> Result<Self> {
         let create_balance = |balance: &api::AssetBalance| {
-            let format = AssetFormat::from_asset(market, &balance.asset);
+            let format = AssetFormat::from_asset(market, &balance.asset)?;
             let [available, reserved, incoming, outgoing] =
                 [balance.available, balance.reserved, balance.incoming, balance.outgoing]
                     .map(|amount| format.format_amount(amount));
-            Balance { asset: balance.asset.to_string(), available, reserved, incoming, outgoing }
+            Ok(Balance { asset: balance.asset.to_string(), available, reserved, incoming, outgoing })
         };
-        Self {
+        Ok(Self {
             complete: balances.complete.into(),
-            balances: balances.assets.iter().map(create_balance).collect(),
+            balances: balances.assets.iter().map(create_balance).collect::<Result<_>>()?,
             unreadable_note_count: balances.unreadable_note_count,
-        }
+        })
     }
 }
 

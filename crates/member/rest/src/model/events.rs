@@ -100,16 +100,21 @@ pub(crate) struct PaymentItem {
     #[schema(required)]
     payment_id: Option<String>,
     asset: String,
-    /// Null if the member's keys do not open the payment.
+    /// Null if the member's keys do not open the payment, or if the market does not list the asset.
     #[schema(required)]
     amount: Option<String>,
 }
 
 impl PaymentItem {
     fn new(market: &Market, item: vireo_gateway::api::PaymentItem) -> Self {
-        let format = AssetFormat::from_id(market, &item.asset);
-        let amount = item.amount.map(|amount| format.format_amount(amount.into()));
-        Self { payment_id: item.payment_id, asset: format.name, amount }
+        let format = AssetFormat::from_id(market, &item.asset).ok();
+        let amount =
+            item.amount.zip(format.as_ref()).map(|(amount, format)| format.format_amount(amount.into()));
+        Self {
+            payment_id: item.payment_id,
+            asset: format.map_or_else(|| item.asset.to_string(), |format| format.name),
+            amount,
+        }
     }
 }
 

@@ -26,7 +26,7 @@ pub(super) async fn get_balances(
     Query(parameters): Query<ReadParameters>,
 ) -> Result<Json<Balances>> {
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
-    Ok(Json(Balances::new(&caller.market, caller.client.get_balances(caller.get_member(), 0).await?)))
+    Ok(Json(Balances::new(&caller.market, caller.client.get_balances(caller.get_member(), 0).await?)?))
 }
 
 async fn submit_payment(caller: &Caller, payment: NewPayment) -> Result<Json<Receipt>> {

@@ -132,7 +132,10 @@ async fn build_statement(
         }
         caller.run_report_job(|| builder.apply_receipts(&receipts)).await.map_err(create_refusal)?;
     }
-    caller.run_report_job(|| builder.finish()).await.map_err(create_refusal)
+    caller.run_report_job(|| builder.finish()).await.map_err(|error| match error {
+        vireo_reports::StatementError::UnknownAsset(error) => error.into(),
+        error => create_refusal(error),
+    })
 }
 
 fn render_files(
