@@ -115,7 +115,7 @@ fn create_admissions(
 impl MarketProposal {
     pub(super) fn create_update(self, network: &NetworkFiles) -> Result<MarketUpdate> {
         let (market, _) = load_market_at(network, network.configuration.get_change_count())?;
-        let changes = match self {
+        let mut changes = match self {
             Self::AdmitMember { ids, gateway } => create_admissions(network, &market, &gateway, &ids)?,
             Self::SuspendMember { id } => vec![MarketChange::SuspendMember(id)],
             Self::ReinstateMember { id } => vec![MarketChange::ReinstateMember(id)],
@@ -145,6 +145,17 @@ impl MarketProposal {
         if changes.is_empty() {
             return Err(InvalidArgument::new("change", "it would change nothing").into());
         }
+        let affects_coupons = |change: &MarketChange| {
+            matches!(
+                change,
+                MarketChange::CorrectInstrument { .. }
+                    | MarketChange::AddHoliday(_)
+                    | MarketChange::RemoveHoliday(_)
+            )
+        };
+        if changes.iter().any(affects_coupons) {
+            changes.push(MarketChange::RequireUnchangedCoupons);
+        }
         let update = MarketUpdate { salt: Digest(rand::random()), changes };
         market.check_update(&update).map_err(|error| InvalidArgument::new("change", error))?;
         Ok(update)
@@ -162,7 +173,7 @@ pub(super) fn check_update(network: &NetworkFiles, number: u32, update: &MarketU
 
 /// Saves the update of the final change `number` in the directory, and sends it to every holder of the market.
 ///
-/// Returns the number of holders that have stored it, and the number of all.
+/// Returns the number of holders that have stored it, and the number of all. Fails if the update is void.
 pub(super) async fn publish_update(
     network: &NetworkFiles,
     number: u32,
@@ -176,5 +187,8 @@ pub(super) async fn publish_update(
         .with_context(|| {
             format!("change {number} is final, but its market update is not stored; submit it again")
         })?;
+    if let Some(error) = market.history.void_updates.get(&index) {
+        bail!("change {number} is final, but has no effect on the market: {error}");
+    }
     Ok((stored_count, holder_count))
 }

@@ -73,6 +73,9 @@ impl UpdateDescriber<'_> {
                 "show each winning dealer the second-best price of its auction".to_owned()
             }
             MarketChange::SetCoverPrices { are_shown: false } => "show no dealer a cover price".to_owned(),
+            MarketChange::RequireUnchangedCoupons => {
+                "do none of this if it conflicts with a coupon whose holders are recorded by then".to_owned()
+            }
             MarketChange::SetTimeZone(time_zone) => format!("set the time zone to {time_zone}"),
             MarketChange::AddHoliday(date) => format!("add the holiday {date}"),
             MarketChange::RemoveHoliday(date) => format!("remove the holiday {date}"),

@@ -50,9 +50,9 @@ fn pay_a_coupon_and_redeem_a_bond_with_one_command_each() {
 
     test.apply_change("roll-date 2027-01-28");
     test.network.kill_node(DEALER_GATEWAY).unwrap();
+    test.run_vireo("wallet transfer --id late --to client-2 --asset NOTE --amount 400");
     test.run_vireo(&format!("{PAY_COUPON} 2027-01-20"));
     test.wait_for_distribution(json!(["coupon-NOTE-2027-01-20", "15.00", "3000.00"]));
-    test.run_vireo("wallet transfer --id late --to client-2 --asset NOTE --amount 400");
     test.run_vireo("issuer redeem --instrument NOTE");
     for name in [DEALER_GATEWAY, GATEWAY, ISSUER] {
         test.replace_data(name, || ());

@@ -1,15 +1,22 @@
 //! Daily prices, corrections and the calendar, on real processes.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use serde_json::Value;
+use vireo_commands::change::write_change_file;
 use vireo_harness::{
     network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
-use vireo_market::Instrument;
+use vireo_market::{Instrument, MarketChange, MarketUpdate};
+use vireo_protocol::{ChangeAction, SignedChange, Submission};
+use vireo_prover::testing::derive_test_keys;
 
-use crate::{SCENARIO, TestDirectory, TestNetwork, wait_until};
+use crate::{
+    SCENARIO, TestDirectory, TestNetwork,
+    support::{EXECUTABLE, ledger::Ledger},
+    wait_until,
+};
 
 const HEADER: &str = "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,\
                       first_coupon_date,ex_dividend_days,reference_price,collar_percent\n";
@@ -123,6 +130,62 @@ fn correct_a_listing_and_keep_the_terms_of_its_past_trades() {
         2,
         "suspended",
     );
+}
+
+#[test]
+fn report_a_final_change_that_has_no_effect() {
+    let test = start_sandbox(0);
+    // As if a roll had reached the holiday between the operators' checks and the block.
+    let changes = vec![MarketChange::AddHoliday("2027-01-15".parse().unwrap())];
+    let update = MarketUpdate { salt: Default::default(), changes };
+    let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
+    let change = test.network.load_configuration().unwrap().create_change(action, Vec::new()).unwrap();
+    write_change_file(&test.get_path("void.json"), SignedChange::new(change.clone()), Some(update)).unwrap();
+    fs::copy(test.get_path("net/genesis.json"), test.get_path("genesis.json")).unwrap();
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign void.json --key net/keys/operator-{index}.key --genesis genesis.json --yes"
+        ));
+    }
+    let mut file: Value = serde_json::from_str(&test.read_file("void.json")).unwrap();
+    let signatures = serde_json::from_value(file["signatures"].take()).unwrap();
+    test.runtime.block_on(async {
+        let mut ledger = Ledger::connect(&test.network, &derive_test_keys("submitter").signing_key).await;
+        ledger.submit(&Submission::Change(Box::new(SignedChange { change, signatures })));
+        ledger.wait_for_events(0, |_| true).await;
+    });
+    wait_until(|| !test.read_json("change list", 0)[0].is_null());
+
+    test.check_error(
+        "change submit void.json",
+        1,
+        "is final, but has no effect on the market: holiday 2027-01-15",
+    );
+    assert!(
+        test.apply_change("change-calendar --add-holidays 2027-01-18").contains("conflicts with a coupon")
+    );
+}
+
+#[test]
+fn sync_every_file_of_a_statement_before_its_checkpoint() {
+    let test = start_sandbox(0);
+    let mut command = Command::new("strace");
+    command
+        .args(["-f", "-y", "-e", "trace=fsync,fdatasync", "-o", "trace", EXECUTABLE])
+        .current_dir(test.get_root());
+    command.args(
+        "statement --network net --member client-1 --output days/first --save-checkpoint checkpoint"
+            .split(' '),
+    );
+    assert!(command.status().unwrap().success());
+
+    let trace = test.read_file("trace");
+    let (earlier_calls, later_calls) =
+        trace.split_once("/days>").expect("the parent directory is not synced");
+    for name in ["blotter.csv", "balances.csv", "movements.csv", "semt.002.xml", "camt.053.xml"] {
+        assert!(earlier_calls.contains(name), "{name} is not synced: {trace}");
+    }
+    assert!(later_calls.contains("sync("), "{trace}");
 }
 
 #[test]

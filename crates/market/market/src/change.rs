@@ -63,6 +63,8 @@ pub enum MarketChange {
     SetCoverPrices {
         are_shown: bool,
     },
+    /// Voids its update if that conflicts with a recorded coupon, which a roll after the operators' check can cause.
+    RequireUnchangedCoupons,
 }
 
 /// Changes that apply together or not at all.
@@ -121,6 +123,12 @@ pub struct MarketHistory {
     pub suspended_instruments: BTreeSet<InstrumentId>,
     #[serde(skip)]
     pub superseded_terms: BTreeMap<InstrumentId, Vec<SupersededTerms>>,
+    /// The settlement date at which an update listed each instrument.
+    #[serde(skip)]
+    pub listing_dates: BTreeMap<InstrumentId, Date>,
+    /// Why an update had no effect, by its index in `updates`.
+    #[serde(skip)]
+    pub void_updates: BTreeMap<u64, UpdateError>,
     #[serde(skip)]
     pub publication: Option<Arc<PricePublication>>,
     /// Without the instants that have passed.
@@ -185,6 +193,18 @@ pub enum UpdateError {
     ChangedAssets(InstrumentId),
     #[error("the update does not name the issuer of the new asset {0}; propose it again")]
     UnnamedIssuer(Asset),
+    #[error(
+        "bond {id} is ex-dividend and the holders of its coupon of {coupon_date} are recorded; the update would alter that coupon or price trades with it again, so propose it once the settlement_date is {coupon_date} or later"
+    )]
+    AltersRecordedCoupon { id: InstrumentId, coupon_date: Date },
+    #[error(
+        "the holders of the coupon of {coupon_date} of bond {id} are recorded, so the bond must mature or start its next period on that date; to move later coupon dates, set issue_date to {coupon_date} and state first_coupon_date"
+    )]
+    MovesRecordedCoupon { id: InstrumentId, coupon_date: Date },
+    #[error(
+        "instrument {id} has the currencies of {listed_id}, and a trade on the ledger names only its currencies"
+    )]
+    DuplicatePair { id: InstrumentId, listed_id: InstrumentId },
     #[error(transparent)]
     InvalidMarket(#[from] MarketError),
 }
@@ -221,6 +241,7 @@ impl MarketSpec {
                 }
                 self.issuer_indexes.extend(issuer_indexes.clone());
                 self.instruments.push(instrument.clone());
+                self.history.listing_dates.insert(instrument.id.clone(), self.settlement_date);
             }
             &MarketChange::RollDate { previous_date, settlement_date } => {
                 if previous_date != self.settlement_date {
@@ -268,6 +289,7 @@ impl MarketSpec {
                 self.history.roll_schedule = schedule.clone();
             }
             &MarketChange::SetCoverPrices { are_shown } => self.history.are_cover_prices_shown = are_shown,
+            MarketChange::RequireUnchangedCoupons => {}
             MarketChange::SetTimeZone(time_zone) => self.calendar.time_zone = time_zone.clone(),
             &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
                 if holiday <= self.settlement_date =>
@@ -350,8 +372,9 @@ impl Market {
     /// Returns the next market. An update that does not apply to this market only advances the sequence, so that
     /// every node passes it in the same way and later updates still apply.
     pub fn apply_update(&self, committed: &CommittedUpdate) -> Self {
-        self.apply_changes(committed).unwrap_or_else(|_| {
+        self.apply_changes(committed).unwrap_or_else(|error| {
             let mut spec = MarketSpec::clone(self);
+            spec.history.void_updates.insert(self.get_update_count(), error);
             spec.history.updates.push(committed.clone());
             spec.try_into().expect("the history does not affect a market's validity")
         })
@@ -376,6 +399,10 @@ impl Market {
             spec.history.superseded_terms.entry(previous.id.clone()).or_default().push(terms);
         }
         spec.history.updates.push(committed.clone());
-        Ok(spec.try_into()?)
+        let next = spec.try_into()?;
+        if committed.update.changes.contains(&MarketChange::RequireUnchangedCoupons) {
+            self.check_coupons_unchanged(&next)?;
+        }
+        Ok(next)
     }
 }

@@ -1,18 +1,11 @@
-//! Coupons and redemptions: what a bond's terms owe its holders, and when those holders are recorded.
-//!
-//! A coupon's record time is that of the date roll from which trades no longer include it. The operators and the bond's
-//! terms thus fix that time, and an issuer cannot ask for holdings at any other. Every order in a bond signs
-//! a [`DateBound`], so it executes up to that time or not at all.
+//! The names of coupons and redemptions, and the [`DateBound`] that keeps a trade from crossing a record time.
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{ChangeAction, Configuration, DateBound, Header};
+use vireo_protocol::{Configuration, DateBound, Header};
 
-use crate::{
-    BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, Market, ROLL_OVERLAP_MS,
-    schedule::Schedule,
-};
+use crate::{BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, Market, ROLL_OVERLAP_MS};
 
 /// The encoding is in remittances on the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -37,59 +30,9 @@ impl Instrument {
     }
 }
 
-impl BondInstrument {
-    /// Returns the first coupon date after `date`.
-    pub fn find_next_coupon_date(&self, date: Date) -> Option<Date> {
-        let date = Some(date.max(self.issue_date)).filter(|date| *date < self.maturity_date)?;
-        Some(Date(Schedule::new(self)?.find_coupon_period(date.0)?.1))
-    }
-
-    /// Returns the coupon on `face` minor units, rounded half up, or `None` unless a period ends on `coupon_date`.
-    pub fn compute_coupon(&self, face: u64, coupon_date: Date) -> Option<u64> {
-        let last_day = Date(coupon_date.0.yesterday().ok()?);
-        self.find_next_coupon_date(last_day).filter(|date| *date == coupon_date)?;
-        let (start, end) = Schedule::new(self)?.find_coupon_period(last_day.0)?;
-        self.compute_interest(face, start, end).ok()
-    }
-
-    /// Returns whether the seller keeps the coupon of `coupon_date` in a trade for `settlement_date`.
-    pub fn is_coupon_detached(&self, settlement_date: Date, coupon_date: Date) -> bool {
-        settlement_date >= coupon_date || self.is_ex_dividend(settlement_date.0, coupon_date.0)
-    }
-
-    /// Returns the coupons that the buyer gets in a trade for `previous_date`, and not in one for `settlement_date`.
-    fn list_detached_coupons(
-        &self,
-        previous_date: Date,
-        settlement_date: Date,
-    ) -> impl Iterator<Item = Date> {
-        let is_detached = |date: Date, coupon_date: &Date| self.is_coupon_detached(date, *coupon_date);
-        std::iter::successors(self.find_next_coupon_date(previous_date), |date| {
-            self.find_next_coupon_date(*date)
-        })
-        .take_while(move |coupon_date| is_detached(settlement_date, coupon_date))
-        .filter(move |coupon_date| !is_detached(previous_date, coupon_date))
-    }
-}
-
-/// Returns the ledger time from which gateways record holders, which is `overlap_ms` after the adoption of rules 2.
-fn find_first_record_time_ms(configuration: &Configuration, overlap_ms: u64) -> u64 {
-    if configuration.get_genesis_spec().get_rules().allows_remittances() {
-        return 0;
-    }
-    let mut changes = configuration.list_changes().iter();
-    let adoption = changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
-    adoption.map_or(u64::MAX, |change| change.get_header().ledger_time_ms + overlap_ms)
-}
-
 impl Market {
-    /// Returns whether a block at `ledger_time_ms` still counts for the record of the latest roll.
-    pub fn is_recording(&self, ledger_time_ms: u64) -> bool {
-        self.history.rolls.last().is_some_and(|roll| ledger_time_ms <= roll.ledger_time_ms)
-    }
-
     /// Returns the time after the adoption of rules 2 by which every trade in a bond without a date bound has expired.
-    fn get_adoption_overlap_ms(&self) -> u64 {
+    pub(crate) fn get_adoption_overlap_ms(&self) -> u64 {
         self.quote_timeout_ms + ROLL_OVERLAP_MS
     }
 
@@ -145,29 +88,6 @@ impl Market {
             || (settlement_date == self.settlement_date
                 && self.find_date_bound(configuration).is_some_and(includes_bound))
     }
-
-    /// Returns the record time and the date of each coupon of `bond` whose record time is within `times_ms`.
-    pub fn list_recorded_coupons(
-        &self,
-        configuration: &Configuration,
-        bond: &BondInstrument,
-        times_ms: impl std::ops::RangeBounds<u64>,
-    ) -> Vec<(u64, Date)> {
-        let first_time_ms = find_first_record_time_ms(configuration, self.get_adoption_overlap_ms());
-        let (rolls, mut coupons) = (&self.history.rolls, Vec::new());
-        for (index, roll) in rolls.iter().enumerate() {
-            let record_time_ms = roll.ledger_time_ms;
-            if record_time_ms >= first_time_ms && times_ms.contains(&record_time_ms) {
-                let settlement_date =
-                    rolls.get(index + 1).map_or(self.settlement_date, |next| next.previous_date);
-                coupons.extend(
-                    bond.list_detached_coupons(roll.previous_date, settlement_date)
-                        .map(|date| (record_time_ms, date)),
-                );
-            }
-        }
-        coupons
-    }
 }
 
 #[cfg(test)]
@@ -206,7 +126,7 @@ mod tests {
         // The first coupon is 16,250 × (1 + 23/183).
         let expected_coupons = [None, None, Some(1_829_235), Some(1_625_000), None, Some(1_625_000), None];
         assert_eq!(
-            dates.map(|date| create_bond().compute_coupon(100_000_000, parse_date(date))),
+            dates.map(|date| create_bond().find_coupon(parse_date(date))?.compute_amount(100_000_000)),
             expected_coupons
         );
     }
@@ -218,7 +138,10 @@ mod tests {
             let [previous_date, date] = [previous_date, previous_date.tomorrow().unwrap()].map(Date);
             let [previous_accrued, accrued] =
                 [previous_date, date].map(|date| bond.compute_accrued(100_000_000, date).unwrap());
-            let detached_count = bond.list_detached_coupons(previous_date, date).count();
+            let detached_count = bond
+                .list_coupons(previous_date)
+                .filter(|coupon| coupon.is_detached(date) && !coupon.is_detached(previous_date))
+                .count();
             assert_eq!(detached_count, usize::from(previous_accrued > 0 && accrued < 0), "{date}");
             coupon_count += detached_count;
         }

@@ -4,6 +4,7 @@ mod accrued;
 mod auction;
 mod calendar;
 mod change;
+mod coupon_record;
 mod currency;
 mod date;
 mod day_count;
@@ -31,6 +32,7 @@ pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_D
 pub use auction::*;
 pub use calendar::{Calendar, TimeZone};
 pub use change::*;
+pub use coupon_record::{Coupon, CouponRecord, CouponVersions};
 pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use day_count::DayCount;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use vireo_protocol::Side;
 
 use crate::{
-    Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError,
+    Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError, InstrumentId,
     InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError, is_scientific_notation,
     security_id::is_mistyped_cusip,
 };
@@ -60,10 +60,21 @@ impl MarketUpdate {
 }
 
 impl Market {
+    /// Fails if trades in the listed instrument `id` would be reported under an earlier listing.
+    pub fn check_unique_pair(&self, id: &InstrumentId) -> Result<(), UpdateError> {
+        match self.get_line_assets(id, Side::Buy).and_then(|assets| self.get_instrument_by_assets(&assets)) {
+            Some(listed) if listed.id != *id => {
+                Err(UpdateError::DuplicatePair { id: id.clone(), listed_id: listed.id.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns why `update` would have no effect as the next update, or why it is implausible.
     pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
         let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
         update.check_plausibility(&next.calendar)?;
+        self.check_coupons_unchanged(&next)?;
         let mut named_assets = BTreeSet::<&Asset>::new();
         for change in &update.changes {
             let MarketChange::ListInstrument { instrument, issuer_indexes } = change else { continue };
@@ -77,6 +88,7 @@ impl Market {
                     MarketError::from(InstrumentError::InversePair { id: instrument.id.clone() }).into()
                 );
             }
+            next.check_unique_pair(&instrument.id)?;
             named_assets.extend(issuer_indexes.keys());
             for asset in [instrument.get_traded_asset(), instrument.get_cash_asset()] {
                 if self.get_asset_id(&asset).is_none() && !named_assets.contains(&asset) {

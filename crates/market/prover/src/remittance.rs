@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{OpeningBatch, PublicKey, impl_redacted_debug};
 use vireo_market::{Distribution, Market};
-use vireo_protocol::{AssetId, Nullifier, PaymentEffects, Payout};
+use vireo_protocol::{AssetId, Nullifier, PaymentEffects, PaymentKind, Payout};
 
 use crate::{
     AccountKeys, ViewingKey,
@@ -33,6 +33,11 @@ pub enum Remittance {
     Announcement(Distribution),
     /// The deposit of a coupon on the holding `face`.
     Coupon { distribution: Distribution, record_time_ms: u64, face: u64, id: String },
+    /// Like [`Self::Announcement`], and the issuer also pays each [`Self::RefundCoupon`]. Under that variant it may have paid those
+    /// outside the ledger.
+    AnnouncementWithRefunds(Distribution),
+    /// The deposit of a coupon on the `face` of a withdrawal that was pending at the record time, and was then rejected.
+    RefundCoupon { distribution: Distribution, record_time_ms: u64, face: u64, id: String },
 }
 
 impl Remittance {
@@ -40,8 +45,8 @@ impl Remittance {
     pub fn get_labels(&self) -> Option<(&str, &str)> {
         match self {
             Self::Payment { id, reference } | Self::Decision { id, reference, .. } => Some((id, reference)),
-            Self::Coupon { id, .. } => Some((id, "")),
-            Self::Deposits(_) | Self::Announcement(_) => None,
+            Self::Coupon { id, .. } | Self::RefundCoupon { id, .. } => Some((id, "")),
+            Self::Deposits(_) | Self::Announcement(_) | Self::AnnouncementWithRefunds(_) => None,
         }
     }
 }
@@ -142,6 +147,10 @@ impl PaymentTerms {
         let (amounts, remittances): (Vec<_>, Vec<_>) =
             payouts.iter().map(open_payout).collect::<Option<_>>().unwrap_or_default();
         let (note_amounts, remittance) = (amounts.concat(), remittances.into_iter().next().flatten());
+        // Any member can write a memo, but only an issuer can sign a deposit.
+        let remittance = remittance.filter(|remittance| {
+            effects.kind == PaymentKind::Deposit || matches!(remittance, Remittance::Payment { .. })
+        });
         let assets = payouts.iter().flat_map(|payout| &payout.outputs).map(|output| output.asset);
         let totals = sum_by_asset(assets.clone().zip(note_amounts.iter().copied())).unwrap_or_default();
         let list_totals = |id: Option<&str>| {

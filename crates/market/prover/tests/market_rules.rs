@@ -178,3 +178,90 @@ fn accept_only_later_publications_of_the_appointed_publisher() {
     let expected = Err(MissingReferenceData::Price(parse_text(BOND_ID)));
     assert_eq!(market.compute_collar_limit(&parse_text(BOND_ID), Side::Buy), expected);
 }
+
+fn create_correction(market: &Market, edit_terms: impl FnOnce(&mut BondInstrument)) -> MarketChange {
+    let previous = market.instruments[0].clone();
+    let mut bond = previous.get_bond_terms().unwrap().clone();
+    edit_terms(&mut bond);
+    MarketChange::CorrectInstrument {
+        instrument: Instrument { kind: InstrumentKind::Bond(bond), ..previous.clone() },
+        previous,
+    }
+}
+
+/// Checks that the operators' commands refuse `change`, and that nodes void it exactly if its update requires that.
+#[track_caller]
+fn check_conflict(market: &Market, change: MarketChange, expected: &UpdateError) {
+    let mut update = create_update(change.clone());
+    assert_eq!(market.check_update(&update).as_ref(), Err(expected));
+    assert_ne!(apply_change(market, change).instruments, market.instruments);
+    update.changes.push(MarketChange::RequireUnchangedCoupons);
+    let next = market.apply_update(&CommittedUpdate { ledger_time_ms: 0, update });
+    assert_eq!(next.instruments, market.instruments);
+    assert_eq!(next.history.void_updates.get(&market.get_update_count()), Some(expected));
+}
+
+#[test]
+fn refuse_to_alter_or_attach_a_coupon_in_its_ex_dividend_period() {
+    let holiday = parse_text("2027-02-11");
+    let mut market = apply_change(&create_market(), MarketChange::AddHoliday(holiday));
+    market = apply_change(&market, create_correction(&market, |bond| bond.ex_dividend_days = 3));
+    assert_eq!(market.check_update(&create_update(MarketChange::RemoveHoliday(holiday))), Ok(()));
+    market = apply_change(&market, create_roll("2027-02-09"));
+
+    let expected =
+        UpdateError::AltersRecordedCoupon { id: parse_text(BOND_ID), coupon_date: parse_text("2027-02-15") };
+    for change in [
+        MarketChange::RemoveHoliday(holiday),
+        create_correction(&market, |bond| bond.ex_dividend_days = 2),
+        create_correction(&market, |bond| bond.coupon_percent = parse_text("6")),
+        create_correction(&market, |bond| bond.maturity_date = parse_text("2034-08-14")),
+    ] {
+        check_conflict(&market, change, &expected);
+    }
+    assert_eq!(
+        market.check_update(&create_update(MarketChange::AddHoliday(parse_text("2027-02-12")))),
+        Ok(())
+    );
+}
+
+#[test]
+fn start_the_next_period_on_the_date_of_a_recorded_coupon() {
+    let market = apply_change(&create_market(), create_roll("2027-02-15"));
+    let coupon_date = market.settlement_date;
+    let expected = UpdateError::MovesRecordedCoupon { id: parse_text(BOND_ID), coupon_date };
+    for date in ["2034-08-14", "2034-08-16", "2026-08-15"] {
+        check_conflict(
+            &market,
+            create_correction(&market, |bond| bond.maturity_date = parse_text(date)),
+            &expected,
+        );
+    }
+    let correction = create_correction(&market, |bond| {
+        (bond.issue_date, bond.first_coupon_date) = (coupon_date, Some(parse_text("2027-08-16")));
+        (bond.coupon_percent, bond.maturity_date) = (parse_text("6"), parse_text("2034-08-16"));
+    });
+    assert_eq!(market.check_update(&create_update(correction)), Ok(()));
+}
+
+#[test]
+fn correct_the_dates_of_a_bond_that_was_listed_after_its_last_coupon() {
+    let previous = create_bond("A", |_| {});
+    let market = apply_change(&create_market(), create_roll("2027-02-15"));
+    let market = apply_change(&market, create_listing(previous.clone()));
+    let instrument = create_bond("A", |bond| bond.maturity_date = parse_text("2034-08-14"));
+    assert_eq!(
+        market.check_update(&create_update(MarketChange::CorrectInstrument { previous, instrument })),
+        Ok(())
+    );
+}
+
+#[test]
+fn refuse_a_second_listing_of_a_currency_pair() {
+    let market = create_market();
+    let (listed, id) = (&market.instruments[1], parse_text("EURUSD-TOM"));
+    let instrument = Instrument { id, ..listed.clone() };
+    let expected = UpdateError::DuplicatePair { id: instrument.id.clone(), listed_id: listed.id.clone() };
+    let update = create_update(MarketChange::ListInstrument { instrument, issuer_indexes: [].into() });
+    assert_eq!(market.check_update(&update), Err(expected));
+}

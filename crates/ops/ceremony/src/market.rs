@@ -115,6 +115,7 @@ pub fn write_market(
         price_publisher: plan.price_publisher,
         history: Default::default(),
     })?;
+    market.instruments.iter().try_for_each(|instrument| market.check_unique_pair(&instrument.id))?;
     write_secret_json::<MarketSpec>(descriptors.layout.get_market_file(), &market)?;
     Ok(market)
 }

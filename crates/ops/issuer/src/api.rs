@@ -216,6 +216,8 @@ pub enum IssuerError {
     UnknownWithdrawal(Nullifier),
     #[error("withdrawal {0} already has the opposite decision")]
     AlreadyDecided(Nullifier),
+    #[error("withdrawal {0} already has this decision, with the reference {1:?}")]
+    OtherReference(Nullifier, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

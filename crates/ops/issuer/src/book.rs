@@ -45,11 +45,17 @@ struct AssetTotals {
     opened_outstanding: u128,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct CouponPayment {
+    pub record_time_ms: u64,
+    pub face: u64,
+    pub amount: u64,
+}
+
 /// What the issuer has paid of an announced coupon or redemption.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PaidTotals {
-    /// That of a coupon's first payment.
-    pub record_time_ms: Option<u64>,
+    pub first_coupon: Option<CouponPayment>,
     pub payment_count: u64,
     pub face: u128,
     pub amount: u128,
@@ -64,6 +70,12 @@ pub(crate) struct Book {
     movements: Vec<Movement>,
     /// The indexes in `movements` of each withdrawal that has a status.
     withdrawals: BTreeMap<Nullifier, Range<usize>>,
+    /// Whether each decided withdrawal is approved, and the reference of that decision.
+    decisions: BTreeMap<Nullifier, (bool, String)>,
+    /// Each rejected withdrawal, with the ledger time of its refund.
+    refunds: Vec<(Nullifier, u64)>,
+    /// The announcements that also cover refunded withdrawals.
+    refund_announcements: BTreeSet<Distribution>,
     /// In ledger order.
     announcements: Vec<Distribution>,
     distributions: BTreeMap<Distribution, PaidTotals>,
@@ -106,12 +118,43 @@ impl Book {
         Some(&self.movements[self.withdrawals.get(nullifier)?.clone()])
     }
 
+    pub fn find_decision(&self, withdrawal: &Nullifier) -> Option<&(bool, String)> {
+        self.decisions.get(withdrawal)
+    }
+
+    /// Returns each movement of a rejected withdrawal, with the ledger times at which it was pending.
+    pub fn list_refunded_withdrawals(&self) -> impl Iterator<Item = (&Movement, Range<u64>)> {
+        self.refunds.iter().flat_map(|(withdrawal, refund_ms)| {
+            let movements = self.find_withdrawal(withdrawal).into_iter().flatten();
+            movements.map(|movement| (movement, movement.ledger_time_ms..*refund_ms))
+        })
+    }
+
+    pub fn are_refunds_announced(&self, names: &BTreeSet<Distribution>) -> bool {
+        !names.is_disjoint(&self.refund_announcements)
+    }
+
+    pub fn count_refunds_and_announcements(&self) -> usize {
+        self.refunds.len() + self.announcements.len()
+    }
+
     pub fn list_announcements(&self) -> &[Distribution] {
         &self.announcements
     }
 
-    pub fn find_distribution(&self, distribution: &Distribution) -> Option<PaidTotals> {
-        self.distributions.get(distribution).copied()
+    /// Returns the sum over all `names` of one distribution, or `None` if it is not announced.
+    pub fn find_distribution<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a Distribution>,
+    ) -> Option<PaidTotals> {
+        names.into_iter().filter_map(|name| self.distributions.get(name).copied()).reduce(|sum, paid| {
+            PaidTotals {
+                first_coupon: sum.first_coupon.or(paid.first_coupon),
+                payment_count: sum.payment_count + paid.payment_count,
+                face: sum.face + paid.face,
+                amount: sum.amount + paid.amount,
+            }
+        })
     }
 
     /// Returns the outstanding amount of `asset` after the blocks up to `ledger_time_ms`, if it is known.
@@ -155,19 +198,32 @@ impl Book {
         };
         let keys = terms.items.chunks(if is_batch { 1 } else { usize::MAX }).map(record_operation).collect();
         self.add_deposited(terms);
+        if let Some(Remittance::Decision { withdrawal, is_approved, reference, .. }) = &terms.remittance {
+            self.decisions.insert(*withdrawal, (*is_approved, reference.clone()));
+        }
+        if let Some(Remittance::AnnouncementWithRefunds(distribution)) = &terms.remittance {
+            self.refund_announcements.insert(distribution.clone());
+        }
         match terms.remittance {
             Some(Remittance::Decision { withdrawal, is_approved: true, .. }) => {
                 self.set_status(&withdrawal, WithdrawalStatus::Approved)
             }
             Some(Remittance::Decision { withdrawal, .. }) => {
                 self.set_status(&withdrawal, WithdrawalStatus::Rejected);
+                self.refunds.push((withdrawal, header.ledger_time_ms));
                 self.add_movements(MovementKind::Refund, terms.payee, header, effects, terms);
             }
-            Some(Remittance::Announcement(ref distribution)) => {
+            Some(
+                Remittance::Announcement(ref distribution)
+                | Remittance::AnnouncementWithRefunds(ref distribution),
+            ) => {
                 self.announcements.push(distribution.clone());
-                self.distributions.insert(distribution.clone(), PaidTotals::default());
+                self.distributions.entry(distribution.clone()).or_default();
             }
-            Some(Remittance::Coupon { ref distribution, record_time_ms, face, .. }) => {
+            Some(
+                Remittance::Coupon { ref distribution, record_time_ms, face, .. }
+                | Remittance::RefundCoupon { ref distribution, record_time_ms, face, .. },
+            ) => {
                 self.add_paid(distribution, Some(record_time_ms), face, terms.note_amounts.iter().sum());
                 self.add_movements(MovementKind::Coupon, terms.payee, header, effects, terms);
             }
@@ -186,8 +242,9 @@ impl Book {
     }
 
     fn add_paid(&mut self, distribution: &Distribution, record_time_ms: Option<u64>, face: u64, amount: u64) {
-        let Some(paid) = self.distributions.get_mut(distribution) else { return };
-        paid.record_time_ms = paid.record_time_ms.or(record_time_ms);
+        let paid = self.distributions.entry(distribution.clone()).or_default();
+        let payment = record_time_ms.map(|record_time_ms| CouponPayment { record_time_ms, face, amount });
+        paid.first_coupon = paid.first_coupon.or(payment);
         paid.payment_count += 1;
         paid.face += u128::from(face);
         paid.amount += u128::from(amount);

@@ -2,11 +2,13 @@
 //!
 //! An announcement is a deposit of zero to the issuer itself, so the ledger remembers it for holders that claim late.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::CryptoRng;
-use vireo_crypto::{Opening, PublicKey, SignatureBatch};
-use vireo_market::{BondInstrument, Date, Distribution, InstrumentId, MAX_AMOUNT};
+use vireo_crypto::{Digest, Opening, PublicKey, SignatureBatch};
+use vireo_market::{
+    Asset, BondInstrument, Coupon, CouponRecord, CouponVersions, Distribution, InstrumentId, MAX_AMOUNT,
+};
 use vireo_protocol::{
     AssetId, PaymentAuthorization,
     rpc::{HOLDING_SIGNATURE_COUNT, HoldingStatement},
@@ -15,6 +17,7 @@ use vireo_prover::{PayoutDraft, Remittance};
 
 use crate::{
     api::{CouponClaim, DistributionStatus, IssuerError},
+    book::PaidTotals,
     operation::Operation,
     requests::Admission,
 };
@@ -24,6 +27,16 @@ struct PayableBond<'a> {
     terms: &'a BondInstrument,
     asset: AssetId,
     cash_asset: AssetId,
+}
+
+/// Returns the record time and the version by which a coupon is paid. Those are the recorded ones, unless a stored ledger
+/// has a payment under corrected terms, which the other holders then get too.
+fn select_basis<'a>(recorded: &CouponVersions<'a>, paid: &PaidTotals) -> (u64, Coupon<'a>) {
+    let record = recorded.record;
+    let Some(first) = paid.first_coupon else { return (record.record_time_ms, record.coupon) };
+    let version =
+        recorded.versions.iter().find(|coupon| coupon.compute_amount(first.face) == Some(first.amount));
+    (first.record_time_ms, version.copied().unwrap_or(record.coupon))
 }
 
 impl Admission<'_> {
@@ -45,9 +58,8 @@ impl Admission<'_> {
         })
     }
 
-    fn find_record_time_ms(&self, bond: &PayableBond, coupon_date: Date) -> Option<u64> {
-        let coupons = self.signer.market.list_recorded_coupons(&self.signer.configuration, bond.terms, ..);
-        coupons.into_iter().find(|(_, date)| *date == coupon_date).unzip().0
+    fn find_recorded_coupon(&self, distribution: &Distribution) -> Option<CouponVersions<'_>> {
+        self.signer.market.find_recorded_coupon(&self.signer.configuration, distribution)
     }
 
     /// Returns the announcement of `distribution`. A redemption also announces the last coupon, if it has holders.
@@ -60,16 +72,13 @@ impl Admission<'_> {
             return Err(IssuerError::Invalid("the network has not adopted rules 2".to_owned()));
         }
         let bond = self.find_bond(id)?;
-        let check_coupon = |date| match bond.terms.compute_coupon(0, date) {
+        let create_name = |coupon_date| Distribution { instrument: id.clone(), coupon_date };
+        let check_coupon = |date| match bond.terms.find_coupon(date) {
+            _ if self.find_recorded_coupon(&create_name(Some(date))).is_some() => Ok(date),
             None => Err(IssuerError::Invalid(format!("{date} is not a coupon date of {id}"))),
-            Some(_)
-                if bond.terms.is_coupon_detached(signer.market.settlement_date, date)
-                    && self.find_record_time_ms(&bond, date).is_none() =>
-            {
-                Err(IssuerError::Invalid(format!(
-                    "no date roll of this network has recorded the holders of {id} for {date}"
-                )))
-            }
+            Some(coupon) if coupon.is_detached(signer.market.settlement_date) => Err(IssuerError::Invalid(
+                format!("no date roll of this network has recorded the holders of {id} for {date}"),
+            )),
             Some(_) => Ok(date),
         };
         let coupon_dates = match distribution.coupon_date {
@@ -82,10 +91,15 @@ impl Admission<'_> {
             None => check_coupon(bond.terms.maturity_date).into_iter().map(Some).chain([None]).collect(),
         };
         let create_operation = |coupon_date| {
-            let distribution = Distribution { instrument: id.clone(), coupon_date };
+            let distribution = create_name(coupon_date);
             let tag = signer.keys.viewing_key.0.derive_digest("vireo/announcement-tag", &distribution);
             let payout = PayoutDraft { payee: signer.keys.address, amounts: vec![(bond.cash_asset, 0)] };
-            Arc::new(Operation::from_payout(signer, tag, payout, Remittance::Announcement(distribution)))
+            Arc::new(Operation::from_payout(
+                signer,
+                tag,
+                payout,
+                Remittance::AnnouncementWithRefunds(distribution),
+            ))
         };
         Ok(coupon_dates.into_iter().map(create_operation).collect())
     }
@@ -101,19 +115,21 @@ impl Admission<'_> {
             (self.signer, claim);
         let payee =
             signer.market.get_member_by_account(&account).filter(|member| member.gateway == *caller)?.address;
-        let tag = signer.keys.viewing_key.0.derive_digest("vireo/coupon-tag", &(&distribution, account));
-        let key = signer.compute_deposit_nullifier(&tag);
-        if self.book.find_operation(&key).is_some() || self.pending.find_operation(&key).is_some() {
+        let (bond, recorded) =
+            (self.find_bond(&distribution.instrument).ok()?, self.find_recorded_coupon(&distribution)?);
+        let derive_tag = |name: &Distribution| {
+            signer.keys.viewing_key.0.derive_digest("vireo/coupon-tag", &(name, account))
+        };
+        if recorded.names.iter().any(|name| self.is_deposit_known(&derive_tag(name))) {
             return None;
         }
-        let (bond, coupon_date) = (self.find_bond(&distribution.instrument).ok()?, distribution.coupon_date?);
+        let (record_time_ms, coupon) =
+            select_basis(&recorded, &self.book.find_distribution(&recorded.names)?);
         // In an ex-dividend period the holders are recorded before the coupon is due.
-        if coupon_date > signer.market.settlement_date {
+        if coupon.date > signer.market.settlement_date {
             return None;
         }
-        // A correction of the terms must not give one coupon a second set of holders.
-        let record_time_ms = (self.book.find_distribution(&distribution)?.record_time_ms)
-            .or_else(|| self.find_record_time_ms(&bond, coupon_date))?;
+        let tag = derive_tag(&distribution);
         let total = Opening::new(face, blinding).commit();
         let digest = HoldingStatement { account, ledger_time_ms: record_time_ms, asset: bond.asset, total }
             .compute_digest(signer.configuration.get_network_id());
@@ -128,13 +144,67 @@ impl Admission<'_> {
             signature_count += 1;
         }
         (signature_count >= HOLDING_SIGNATURE_COUNT && batch.verify(rng).is_ok()).then_some(())?;
-        let payout = PayoutDraft {
-            payee,
-            amounts: vec![(bond.cash_asset, bond.terms.compute_coupon(face, coupon_date)?)],
-        };
+        let payout = PayoutDraft { payee, amounts: vec![(bond.cash_asset, coupon.compute_amount(face)?)] };
         let remittance =
             Remittance::Coupon { id: distribution.to_string(), distribution, record_time_ms, face };
         Some(Operation::from_payout(signer, tag, payout, remittance))
+    }
+
+    /// Returns the due coupons on withdrawals that were pending at a record time and then rejected, unless they are paid or pending.
+    ///
+    /// No wallet held those bonds at that time, so no gateway can claim them.
+    pub fn create_refund_coupons(&self) -> Vec<Operation> {
+        let (signer, mut operations) = (self.signer, Vec::new());
+        for (withdrawal, pending_times_ms) in self.book.list_refunded_withdrawals() {
+            let Some(Asset::Bond(id)) = signer.market.get_asset(&withdrawal.asset) else { continue };
+            let create_operation = |record: CouponRecord| {
+                let distribution =
+                    Distribution { instrument: id.clone(), coupon_date: Some(record.coupon.date) };
+                let recorded = self.find_recorded_coupon(&distribution)?;
+                let (record_time_ms, coupon) =
+                    select_basis(&recorded, &self.book.find_distribution(&recorded.names)?);
+                let tag = signer
+                    .keys
+                    .viewing_key
+                    .0
+                    .derive_digest("vireo/refund-coupon-tag", &(&distribution, withdrawal.nullifier));
+                let is_due = self.book.are_refunds_announced(&recorded.names)
+                    && pending_times_ms.contains(&record_time_ms)
+                    && coupon.date <= signer.market.settlement_date;
+                let face = withdrawal.amount.filter(|_| is_due && !self.is_deposit_known(&tag))?;
+                let payout = PayoutDraft {
+                    payee: signer.market.get_member_by_account(&withdrawal.account)?.address,
+                    amounts: vec![(self.find_bond(id).ok()?.cash_asset, coupon.compute_amount(face)?)],
+                };
+                let remittance = Remittance::RefundCoupon {
+                    id: distribution.to_string(),
+                    distribution,
+                    record_time_ms,
+                    face,
+                };
+                Some(Operation::from_payout(signer, tag, payout, remittance))
+            };
+            let records = signer.market.list_recorded_coupons(&signer.configuration, id).into_iter();
+            operations.extend(
+                records
+                    .filter(|record| pending_times_ms.contains(&record.record_time_ms))
+                    .filter_map(create_operation),
+            );
+        }
+        operations
+    }
+
+    fn is_deposit_known(&self, tag: &Digest) -> bool {
+        let key = self.signer.compute_deposit_nullifier(tag);
+        self.book.find_operation(&key).is_some() || self.pending.find_operation(&key).is_some()
+    }
+
+    /// Returns the face of `asset` that earns a coupon with `record_time_ms`.
+    fn compute_recorded_face(&self, asset: &AssetId, record_time_ms: u64) -> Option<u128> {
+        let refunded_faces = (self.book.list_refunded_withdrawals())
+            .filter(|(withdrawal, times_ms)| withdrawal.asset == *asset && times_ms.contains(&record_time_ms))
+            .map(|(withdrawal, _)| withdrawal.amount.map(u128::from));
+        refunded_faces.chain([self.book.compute_outstanding(asset, record_time_ms)]).sum()
     }
 
     /// Fails unless `redemption`, which returns `face`, is at par and of an announced bond that has matured.
@@ -147,7 +217,7 @@ impl Admission<'_> {
             let distribution = self.signer.find_redemption(&returned.asset)?;
             let bond = self
                 .book
-                .find_distribution(&distribution)
+                .find_distribution([&distribution])
                 .and(self.find_bond(&distribution.instrument).ok())?;
             Some(
                 (proceeds.asset, proceeds.commitment) == (bond.cash_asset, returned.commitment)
@@ -163,17 +233,22 @@ impl Admission<'_> {
     pub fn list_distributions(&self, id: &InstrumentId) -> Result<Vec<DistributionStatus>, IssuerError> {
         let bond = self.find_bond(id)?;
         let is_own_bond = bond.asset.get_issuer_index() == bond.cash_asset.get_issuer_index();
-        let create_status = |distribution: &Distribution| {
-            let paid = self.book.find_distribution(distribution)?;
-            let unpaid_face = match distribution.coupon_date {
-                None => self.book.compute_outstanding(&bond.asset, u64::MAX),
-                Some(date) => (paid.record_time_ms.or_else(|| self.find_record_time_ms(&bond, date)))
-                    .and_then(|time_ms| {
-                        self.book.compute_outstanding(&bond.asset, time_ms)?.checked_sub(paid.face)
-                    }),
-            };
-            Some(DistributionStatus {
-                distribution: distribution.clone(),
+        let mut listed_dates = BTreeSet::new();
+        let create_status = |announced: &Distribution| {
+            let (coupon_date, paid, unpaid_face);
+            if let Some(recorded) = self.find_recorded_coupon(announced) {
+                paid = self.book.find_distribution(&recorded.names)?;
+                let (record_time_ms, coupon) = select_basis(&recorded, &paid);
+                let face = self.compute_recorded_face(&bond.asset, record_time_ms);
+                (coupon_date, unpaid_face) =
+                    (Some(coupon.date), face.and_then(|face| face.checked_sub(paid.face)));
+            } else {
+                (coupon_date, paid) = (announced.coupon_date, self.book.find_distribution([announced])?);
+                unpaid_face =
+                    self.book.compute_outstanding(&bond.asset, u64::MAX).filter(|_| coupon_date.is_none());
+            }
+            listed_dates.insert(coupon_date).then(|| DistributionStatus {
+                distribution: Distribution { instrument: id.clone(), coupon_date },
                 payment_count: paid.payment_count,
                 paid_face: paid.face,
                 paid_amount: paid.amount,

@@ -60,6 +60,8 @@ pub struct IssuerCore {
     is_first_run: bool,
     /// The receipts that wait for the market, which has the keys of their payees.
     held_updates: Vec<LedgerUpdate>,
+    /// The market's sequence, and the book's count of refunds and announcements, for which all refund coupons are accepted.
+    refund_coupon_version: Option<(u64, usize)>,
 }
 
 impl IssuerCore {
@@ -89,6 +91,7 @@ impl IssuerCore {
             earlier_expiry_ms: u64::MAX,
             is_first_run: false,
             held_updates: Vec::new(),
+            refund_coupon_version: None,
         })
     }
 
@@ -162,6 +165,19 @@ impl IssuerCore {
                 && admission.check_supply(std::slice::from_ref(&coupon)).is_ok()
             {
                 self.pending.add_operation(coupon);
+            }
+        }
+    }
+
+    fn accept_refund_coupons(&mut self) {
+        let version = (self.signer.market.get_sequence(), self.book.count_refunds_and_announcements());
+        if !self.can_sign() || self.refund_coupon_version.replace(version) == Some(version) {
+            return;
+        }
+        for coupon in self.get_admission().create_refund_coupons().into_iter().map(Arc::new) {
+            match self.get_admission().check_supply(std::slice::from_ref(&coupon)) {
+                Ok(_) => self.pending.add_operation(coupon),
+                Err(_) => self.refund_coupon_version = None,
             }
         }
     }
@@ -354,6 +370,7 @@ impl Core for IssuerCore {
         let updates = self.ledger.advance(now_ms, &mut effects.outbox);
         self.handle_updates(updates);
         self.calls.answer_calls(&self.book, &mut effects.outbox);
+        self.accept_refund_coupons();
         self.start_attempts(effects);
     }
 

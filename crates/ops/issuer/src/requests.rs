@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::PublicKey;
 use vireo_market::MAX_AMOUNT;
-use vireo_protocol::{AssetId, wire::Outbox};
+use vireo_protocol::{AssetId, Nullifier, wire::Outbox};
+use vireo_prover::Remittance;
 
 use crate::{
     api::{IssuerError, IssuerReply, IssuerResponse},
@@ -23,6 +24,15 @@ pub(crate) type Caller = (PublicKey, u64);
 /// Returns the height at which the ledger applied the id of `operation`, or fails unless it meant the same terms.
 fn find_height(book: &Book, operation: &Operation) -> Result<Option<u64>, IssuerError> {
     let Some(applied) = book.find_operation(&operation.key) else { return Ok(None) };
+    if let Some(Remittance::Decision { withdrawal, is_approved, reference, .. }) = &operation.remittance
+        && let Some((was_approved, recorded_reference)) = book.find_decision(withdrawal)
+    {
+        if is_approved != was_approved {
+            return Err(operation.create_conflict_error());
+        } else if !reference.is_empty() && reference != recorded_reference {
+            return Err(IssuerError::OtherReference(*withdrawal, recorded_reference.clone()));
+        }
+    }
     match applied.terms {
         Some(terms) if terms == operation.compute_terms() => Ok(Some(applied.height)),
         Some(_) => Err(operation.create_conflict_error()),
@@ -39,31 +49,35 @@ pub(crate) struct Admission<'a> {
 
 impl Admission<'_> {
     /// Returns those of `operations` that are neither applied nor pending.
+    ///
+    /// A restart loses a pending operation, so the answer to one that contradicts it is [`IssuerError::Busy`].
     pub fn select_new(&self, operations: &[Arc<Operation>]) -> Result<Vec<Arc<Operation>>, IssuerError> {
         let mut new_operations = BTreeMap::<_, Arc<Operation>>::new();
         for operation in operations {
             if find_height(self.book, operation)?.is_some() {
                 continue;
             }
-            match self.pending.find_operation(&operation.key).or(new_operations.get(&operation.key)) {
-                Some(original) if original.compute_terms() == operation.compute_terms() => {}
-                None if !self.is_tag_used(operation) => {
-                    _ = new_operations.insert(operation.key, operation.clone())
-                }
-                _ => return Err(operation.create_conflict_error()),
+            let is_same = |original: &Arc<Operation>| original.compute_terms() == operation.compute_terms();
+            if self.pending.find_operation(&operation.key).is_some_and(is_same) {
+                continue;
+            }
+            if self.list_keys(operation).any(|key| self.book.find_operation(&key).is_some())
+                || !is_same(new_operations.entry(operation.key).or_insert_with(|| operation.clone()))
+            {
+                return Err(operation.create_conflict_error());
+            }
+            if self.list_keys(operation).any(|key| self.pending.find_operation(&key).is_some()) {
+                return Err(IssuerError::Busy);
             }
         }
         Ok(new_operations.into_values().collect())
     }
 
     /// One id gives a nullifier for a deposit, and another for the top-up of each account.
-    fn is_tag_used(&self, operation: &Operation) -> bool {
+    fn list_keys(&self, operation: &Operation) -> impl Iterator<Item = Nullifier> {
         let accounts = self.book.list_bond_accounts().chain(self.pending.list_bond_accounts());
         (accounts.map(|account| self.signer.compute_top_up_nullifier(*account, operation.tag)))
             .chain([self.signer.compute_deposit_nullifier(&operation.tag)])
-            .any(|key| {
-                self.book.find_operation(&key).is_some() || self.pending.find_operation(&key).is_some()
-            })
     }
 
     pub fn get_supply(&self, asset: &AssetId) -> u128 {

@@ -7,11 +7,11 @@ mod entitlements;
 mod redemptions;
 mod wallet_history;
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{PublicKey, Signature};
 use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
-use vireo_market::{Distribution, Request, list_market_commitments};
+use vireo_market::{CouponRecord, Distribution, Request, list_market_commitments};
 use vireo_protocol::{DateBound, Receipt};
 
 pub(crate) use self::entitlements::Entitlements;
@@ -31,6 +31,8 @@ const MAX_ANNOUNCEMENTS_PER_ISSUER: usize = 1 << 20;
 pub(crate) struct Distributions {
     /// By record time.
     recorded_coupons: BTreeMap<u64, Vec<RecordedCoupon>>,
+    /// The market's sequence and the configuration's change count for which `recorded_coupons` is complete.
+    recorded_version: Option<(u64, u32)>,
     /// By issuer.
     announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
     /// The encoded size of the events in all accounts' wallet histories.
@@ -42,29 +44,41 @@ pub(crate) struct Distributions {
     redemptions: Redemptions,
 }
 
-/// Returns `None` while the market lacks an update from `record_time_ms` or earlier.
-fn list_recorded_coupons(context: &Context, record_time_ms: u64) -> Option<Vec<RecordedCoupon>> {
-    let Context { configuration, market, .. } = context;
+/// Returns whether the market lacks an update from `record_time_ms` or earlier.
+fn is_update_missing(Context { configuration, market, .. }: &Context, record_time_ms: u64) -> bool {
     let missing_update = list_market_commitments(configuration).nth(market.history.updates.len());
-    if missing_update.is_some_and(|(_, time_ms)| time_ms <= record_time_ms) {
-        return None;
-    }
-    let mut coupons = Vec::new();
-    for instrument in market.instruments.iter() {
-        let Some(bond) = instrument.get_bond_terms() else { continue };
-        for (_, date) in market.list_recorded_coupons(configuration, bond, record_time_ms..=record_time_ms) {
+    missing_update.is_some_and(|(_, time_ms)| time_ms <= record_time_ms)
+}
+
+fn index_recorded_coupons(
+    Context { configuration, market, .. }: &Context,
+) -> BTreeMap<u64, Vec<RecordedCoupon>> {
+    let mut coupons = BTreeMap::<_, Vec<_>>::new();
+    for instrument in &market.instruments {
+        for CouponRecord { coupon, record_time_ms } in
+            market.list_recorded_coupons(configuration, &instrument.id)
+        {
             let [asset, cash_asset] = [instrument.get_traded_asset(), instrument.get_cash_asset()]
                 .map(|asset| market.get_asset_id(&asset).expect("the instrument is listed"));
-            let distribution = Distribution { instrument: instrument.id.clone(), coupon_date: Some(date) };
-            coupons.push(RecordedCoupon {
-                distribution,
+            coupons.entry(record_time_ms).or_default().push(RecordedCoupon {
+                distribution: Distribution {
+                    instrument: instrument.id.clone(),
+                    coupon_date: Some(coupon.date),
+                },
                 record_time_ms,
                 asset,
                 issuer: configuration.issuers[cash_asset.get_issuer_index()],
             });
         }
     }
-    Some(coupons)
+    coupons
+}
+
+/// Returns whether the coupon is due, and is among `announcements` under any date that it has had.
+fn is_payable(context: &Context, announcements: &BTreeSet<Distribution>, coupon: &Distribution) -> bool {
+    coupon.coupon_date <= Some(context.market.settlement_date)
+        && (context.market.find_recorded_coupon(&context.configuration, coupon))
+            .is_some_and(|recorded| !recorded.names.is_disjoint(announcements))
 }
 
 /// No call needs a request id, since a reply states what it answers.
@@ -134,14 +148,14 @@ impl Distributions {
         if hosted.entitlements.history.is_some() && !context.market.is_behind(&context.configuration) {
             (hosted.entitlements.history, self.history_byte_count) = (None, 0);
         }
-        while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms() {
-            let coupons = match self.recorded_coupons.entry(time_ms) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                entry => {
-                    let Some(coupons) = list_recorded_coupons(context, time_ms) else { return };
-                    entry.or_insert(coupons)
-                }
-            };
+        while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms()
+            && !is_update_missing(context, time_ms)
+        {
+            let version = (context.market.get_sequence(), context.configuration.get_change_count());
+            if self.recorded_version.replace(version) != Some(version) {
+                self.recorded_coupons = index_recorded_coupons(context);
+            }
+            let coupons = self.recorded_coupons.get(&time_ms).map_or(&[][..], Vec::as_slice);
             context.accounts[account].entitlements.resolve_snapshot(coupons);
         }
     }
@@ -189,12 +203,12 @@ impl Distributions {
         };
         let announcements = self.announcements.entry(issuer).or_default();
         announcements.extend(page.into_iter().take(MAX_ANNOUNCEMENTS_PER_ISSUER - announcements.len()));
-        let mut claims = Vec::new();
+        let (mut claims, mut payable_coupons) = (Vec::new(), BTreeMap::new());
         for account in context.accounts.iter() {
             for entitlement @ Entitlement { coupon, holding, signatures } in &account.entitlements.coupons {
                 if coupon.issuer == issuer
-                    && announcements.contains(&coupon.distribution)
-                    && coupon.distribution.coupon_date <= Some(context.market.settlement_date)
+                    && *(payable_coupons.entry(&coupon.distribution))
+                        .or_insert_with(|| is_payable(context, announcements, &coupon.distribution))
                     && entitlement.is_attested(&context.configuration)
                 {
                     let (_, total) = holding.select_notes();

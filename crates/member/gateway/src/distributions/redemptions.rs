@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_market::{Date, Distribution, Instrument};
+use vireo_market::{Distribution, Instrument};
 use vireo_protocol::{AssetId, Event, Nullifier};
 
 use crate::{accounts::AccountIndex, context::Context, payments::Payments};
@@ -11,8 +11,8 @@ const MAX_CONCURRENT_REDEMPTIONS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Redemptions {
-    /// The settlement date of `matured_bonds`.
-    settlement_date: Option<Date>,
+    /// The sequence of the market that gave `matured_bonds`.
+    market_sequence: Option<u64>,
     matured_bonds: BTreeMap<AssetId, Distribution>,
     /// The possible holdings of matured bonds, each with its latest operation.
     holdings: BTreeMap<(AccountIndex, AssetId), Option<Nullifier>>,
@@ -42,11 +42,11 @@ impl Redemptions {
 
     /// Returns the matured bonds that an account may hold.
     ///
-    /// A bond counts only after the record time of its roll, since an earlier redemption would forfeit its last coupon.
+    /// A bond counts only after the record time of its roll or correction, since an earlier redemption would forfeit its last coupon.
     pub fn update_holdings(&mut self, context: &Context, ledger_time_ms: u64) -> BTreeSet<AssetId> {
         let market = &context.market;
         if !market.is_recording(ledger_time_ms)
-            && self.settlement_date.replace(market.settlement_date) != Some(market.settlement_date)
+            && self.market_sequence.replace(market.get_sequence()) != Some(market.get_sequence())
         {
             let find_matured = |instrument: &Instrument| {
                 instrument.get_bond_terms().filter(|bond| bond.maturity_date <= market.settlement_date)?;

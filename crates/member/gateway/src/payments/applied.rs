@@ -74,12 +74,12 @@ pub(crate) fn create_payment_update(
 ) -> Option<PaymentUpdate> {
     let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
     let terms = (!is_split(effects)).then(|| open_terms(context, account, effects))?;
-    // Only an issuer can sign a deposit, so a member cannot give its transfer a purpose.
-    let (purpose, coupon) = match terms.remittance.as_ref().filter(|_| effects.kind == PaymentKind::Deposit) {
+    let (purpose, coupon) = match &terms.remittance {
         Some(Remittance::Decision { is_approved: true, .. }) => {
             (Some(PaymentPurpose::WithdrawalApproved), None)
         }
         Some(Remittance::Decision { .. }) => (Some(PaymentPurpose::WithdrawalRejected), None),
+        Some(Remittance::RefundCoupon { .. }) => (Some(PaymentPurpose::Coupon), None),
         Some(Remittance::Coupon { distribution, .. }) => {
             (Some(PaymentPurpose::Coupon), Some(distribution.clone()))
         }

@@ -4,7 +4,9 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_crypto::ProofScheme;
 use vireo_gateway::api::*;
-use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest};
+use vireo_issuer::api::{
+    CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MovementFilter,
+};
 use vireo_market::{
     BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
 };
@@ -515,9 +517,9 @@ fn record_no_coupon_until_every_bond_trade_under_rules_1_has_expired() {
         let roll = create_roll(&fixture, COUPON_DATE);
         commit_update(&mut fixture, roll);
 
-        let (network, terms) = (&fixture.network, bond.get_bond_terms().unwrap());
+        let network = &fixture.network;
         assert_eq!(
-            network.market.list_recorded_coupons(&network.configuration, terms, ..).len(),
+            network.market.list_recorded_coupons(&network.configuration, &bond.id).len(),
             expected_count
         );
     }
@@ -561,4 +563,190 @@ fn challenge_a_false_claim_while_the_wallets_wait_for_a_withheld_update() {
         announce_coupon(&mut fixture);
         assert_eq!(read_cash(&mut fixture), [12 * MILLION, 10 * COUPON_PER_MILLION, 10 * COUPON_PER_MILLION]);
     }
+}
+
+fn correct_bond(fixture: &mut Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) {
+    let previous = fixture.get_bond().clone();
+    let mut bond = previous.get_bond_terms().unwrap().clone();
+    edit_terms(&mut bond);
+    let instrument = Instrument { kind: InstrumentKind::Bond(bond), ..previous.clone() };
+    change_market(fixture, MarketChange::CorrectInstrument { previous, instrument });
+}
+
+fn roll_date(fixture: &mut Fixture, date: &str) {
+    let roll = create_roll(fixture, date);
+    change_market(fixture, roll);
+}
+
+/// Returns once the second dealer's payment of bonds has applied.
+fn pay_bonds(fixture: &mut Fixture, payment_id: &str, action: PaymentAction) {
+    let (payment_id, asset) = (payment_id.to_owned(), BOND_ID.parse().unwrap());
+    let payment = NewPayment { payment_id, asset, action, reference: String::new() };
+    fixture.send_call(DEALERS[1], Call::SubmitPayment { member: parse_member(DEALERS[1]), payment }).unwrap();
+    fixture.run_for(2_000);
+}
+
+fn transfer_million(fixture: &mut Fixture, payment_id: &str) {
+    pay_bonds(
+        fixture,
+        payment_id,
+        PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount: MILLION },
+    );
+}
+
+/// Checks each dealer's cash, before and after the issuer and both gateways lose their disks.
+#[track_caller]
+fn check_dealer_cash(fixture: &mut Fixture, expected_cash: [u64; 2]) {
+    assert_eq!(read_cash(fixture)[1..], expected_cash);
+    for key in [derive_test_key("issuer"), get_gateway(DEALERS[0]), get_gateway(DEALERS[1])] {
+        fixture.simulation.wipe_node(key);
+        fixture.simulation.restart_node(key);
+    }
+    fixture.run_for(5_000);
+    assert_eq!(read_cash(fixture)[1..], expected_cash);
+}
+
+#[test]
+fn pay_the_holders_at_the_change_that_makes_a_bond_ex_dividend() {
+    for is_holiday in [true, false] {
+        let mut fixture = create_fixture(1);
+        correct_bond(&mut fixture, |bond| bond.ex_dividend_days = 3);
+        roll_date(&mut fixture, "2027-02-09");
+        transfer_million(&mut fixture, "earlier");
+        if is_holiday {
+            change_market(&mut fixture, MarketChange::AddHoliday("2027-02-11".parse().unwrap()));
+        } else {
+            correct_bond(&mut fixture, |bond| bond.ex_dividend_days = 4);
+        }
+        transfer_million(&mut fixture, "later");
+        roll_date(&mut fixture, COUPON_DATE);
+        announce_coupon(&mut fixture);
+
+        check_dealer_cash(&mut fixture, [11 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
+    }
+}
+
+/// The corrections have no [`MarketChange::RequireUnchangedCoupons`], like those in a stored history.
+#[test]
+fn keep_the_holders_and_the_rate_of_a_recorded_coupon_after_a_correction() {
+    let edits: [fn(&mut BondInstrument); 3] = [
+        |bond| bond.ex_dividend_days = 4,
+        |bond| bond.ex_dividend_days = 2,
+        |bond| bond.coupon_percent = "6".parse().unwrap(),
+    ];
+    for edit_terms in edits {
+        let mut fixture = create_fixture(1);
+        correct_bond(&mut fixture, |bond| bond.ex_dividend_days = 3);
+        roll_date(&mut fixture, "2027-02-09");
+        transfer_million(&mut fixture, "earlier");
+        roll_date(&mut fixture, "2027-02-10");
+        transfer_million(&mut fixture, "later");
+        correct_bond(&mut fixture, edit_terms);
+        roll_date(&mut fixture, COUPON_DATE);
+        announce_coupon(&mut fixture);
+
+        check_dealer_cash(&mut fixture, [11 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
+    }
+}
+
+#[test]
+fn pay_a_coupon_once_under_whichever_of_its_dates_is_announced() {
+    for (is_recorded, announces_old_date, announces_new_date) in
+        [(true, true, true), (true, false, true), (false, true, false)]
+    {
+        let mut fixture = create_fixture(1);
+        if is_recorded {
+            roll_date(&mut fixture, COUPON_DATE);
+        }
+        if announces_old_date {
+            announce_coupon(&mut fixture);
+            fixture.run_for(15_000);
+        }
+        correct_bond(&mut fixture, |bond| bond.maturity_date = "2034-08-16".parse().unwrap());
+        transfer_million(&mut fixture, "between");
+        roll_date(&mut fixture, "2027-02-16");
+        if announces_new_date {
+            announce_dated_coupon(&mut fixture, "2027-02-16");
+        }
+
+        let faces = if is_recorded { [10, 10] } else { [11, 9] };
+        check_dealer_cash(&mut fixture, faces.map(|face| face * COUPON_PER_MILLION));
+    }
+}
+
+#[test]
+fn redeem_a_bond_that_a_correction_has_matured_with_its_last_coupon() {
+    let mut fixture = create_fixture(1);
+    roll_date(&mut fixture, "2027-02-12");
+    correct_bond(&mut fixture, |bond| bond.maturity_date = "2027-02-12".parse().unwrap());
+    announce_dated_coupon(&mut fixture, "");
+
+    check_dealer_cash(&mut fixture, [10 * (MILLION + COUPON_PER_MILLION); 2]);
+}
+
+fn call_issuer(fixture: &mut Fixture, call: IssuerCall) -> Result<IssuerReply, IssuerError> {
+    let (operator, request) = (derive_test_key("issuer-operator"), IssuerRequest { request_id: 2, call });
+    fixture.simulation.send_message(operator, Envelope::new(derive_test_key("issuer"), &request));
+    fixture.run_for(1_000);
+    fixture.simulation.take_messages(operator).pop().unwrap().decode::<IssuerResponse>().unwrap().result
+}
+
+fn decide_withdrawal(
+    fixture: &mut Fixture,
+    id: &str,
+    is_approved: bool,
+    reference: &str,
+) -> Result<IssuerReply, IssuerError> {
+    let call = IssuerCall::ListMovements {
+        first_index: 0,
+        max_count: 99,
+        filter: MovementFilter::Withdrawals(None),
+    };
+    let Ok(IssuerReply::Movements(movements)) = call_issuer(fixture, call) else {
+        panic!("expected movements")
+    };
+    let withdrawal = movements.iter().find(|movement| movement.id.as_deref() == Some(id)).unwrap().nullifier;
+    call_issuer(
+        fixture,
+        IssuerCall::DecideWithdrawal { withdrawal, is_approved, reference: reference.to_owned() },
+    )
+}
+
+#[test]
+fn pay_the_coupon_on_a_withdrawal_that_is_pending_at_the_record_time_and_then_rejected() {
+    let mut fixture = create_fixture(1);
+    for id in ["rejected-early", "rejected", "rejected-late", "approved"] {
+        pay_bonds(&mut fixture, id, PaymentAction::Withdraw { amount: MILLION });
+    }
+    decide_withdrawal(&mut fixture, "rejected-early", false, "").unwrap();
+    roll_date(&mut fixture, COUPON_DATE);
+    pay_bonds(&mut fixture, "later", PaymentAction::Withdraw { amount: MILLION });
+    for (id, is_approved) in [("rejected", false), ("approved", true), ("later", false)] {
+        decide_withdrawal(&mut fixture, id, is_approved, "").unwrap();
+    }
+    assert_eq!(read_cash(&mut fixture)[1..], [0, 0]);
+    announce_coupon(&mut fixture);
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION, 8 * COUPON_PER_MILLION]);
+
+    decide_withdrawal(&mut fixture, "rejected-late", false, "").unwrap();
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
+    let reply = call_issuer(&mut fixture, IssuerCall::ListDistributions(BOND_ID.parse().unwrap()));
+    let Ok(IssuerReply::Distributions(statuses)) = reply else { panic!("expected distributions") };
+    assert_eq!((statuses[0].paid_face, statuses[0].unpaid_face), (u128::from(19 * MILLION), Some(0)));
+}
+
+#[test]
+fn refuse_to_repeat_a_decision_with_another_reference() {
+    let mut fixture = create_fixture(1);
+    pay_bonds(&mut fixture, "W1", PaymentAction::Withdraw { amount: MILLION });
+    let original = decide_withdrawal(&mut fixture, "W1", true, "WIRE-1").unwrap();
+
+    assert_eq!(decide_withdrawal(&mut fixture, "W1", true, "WIRE-1"), Ok(original));
+    let error = decide_withdrawal(&mut fixture, "W1", true, "WIRE-2").unwrap_err();
+    assert!(error.to_string().contains("WIRE-1"), "{error}");
+    assert!(matches!(
+        decide_withdrawal(&mut fixture, "W1", false, "WIRE-2"),
+        Err(IssuerError::AlreadyDecided(_))
+    ));
 }

@@ -1,12 +1,20 @@
 //! The CSV and ISO 20022 files of a statement.
 
-use std::{collections::BTreeMap, fs, path::Path, process::Command};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+    process::Command,
+};
 
 use quick_xml::{Reader, events::Event};
 use tempfile::TempDir;
 use vireo_market::{InstrumentKind, Market, MarketSpec};
-use vireo_protocol::{Mode, PaymentKind, Side};
-use vireo_prover::testing::create_market_spec;
+use vireo_protocol::{Mode, PaymentKind, Side, Submission};
+use vireo_prover::{
+    Funding, PaymentDraft, PaymentTerms, PayoutDraft, Remittance, create_payment_with_remittance,
+    testing::{create_market_spec, derive_test_keys},
+};
 use vireo_reports::{OrderIds, Statement, StatementBuilder, write_statement_files};
 
 use crate::fixture::{Fixture, create_viewer};
@@ -235,4 +243,75 @@ fn write_nothing_if_an_amount_exceeds_the_schema() {
             .unwrap_err();
     assert!(error.source.to_string().contains("exceeds the 18 digits"), "{error}");
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+/// Pays `client-1` USD 3.50, with a remittance that lists deposits of 1.00 and 2.50.
+fn pay_batch(fixture: &mut Fixture, sender: &str, kind: PaymentKind, funding: Funding) {
+    let network = &mut fixture.chain.network;
+    let asset = network.get_asset_id("USD");
+    let payouts =
+        vec![PayoutDraft { payee: derive_test_keys("client-1").address, amounts: vec![(asset, 350)] }];
+    let draft = PaymentDraft {
+        kind,
+        payment_tag: Default::default(),
+        funding,
+        payouts,
+        expiry_ms: network.expiry_ms,
+    };
+    let remittance = Some(Remittance::Deposits(vec![("A".into(), asset, 100), ("B".into(), asset, 250)]));
+    let payment = create_payment_with_remittance(
+        &derive_test_keys(sender),
+        &network.configuration,
+        draft,
+        remittance,
+        &mut network.rng,
+    );
+    fixture.execute_block(vec![Submission::Payment(payment.unwrap())]);
+}
+
+#[test]
+fn show_each_deposit_of_a_batch_with_its_id() {
+    let mut fixture = Fixture::new();
+    pay_batch(&mut fixture, "issuer", PaymentKind::Deposit, Funding::default());
+
+    let files = create_files(&fixture, "client-1", 0);
+
+    assert_eq!(select_columns(&files["movements.csv"], &["credit"]), ["1.00", "2.50"]);
+    assert_eq!(select_texts(&files["camt.053.xml"], "EndToEndId"), ["A", "B"]);
+    let references = select_texts(&files["camt.053.xml"], "Ntry/AcctSvcrRef");
+    assert_ne!(references[0], references[1]);
+}
+
+#[test]
+fn ignore_an_issuer_remittance_in_a_payment_of_a_member() {
+    let mut fixture = Fixture::new();
+    let funding = fixture.deposit_cash("client-0", 350);
+    pay_batch(&mut fixture, "client-0", PaymentKind::Transfer, funding);
+    let keys = derive_test_keys("client-1");
+    let receipts = fixture.chain.list_receipts(keys.get_account());
+    let vireo_protocol::Event::PaymentApplied(effects) = receipts[0].get_event() else {
+        panic!("expected a payment")
+    };
+
+    let terms = PaymentTerms::open(effects, &keys, fixture.get_market(), &mut rand::rng());
+
+    assert_eq!(
+        Vec::from_iter(terms.items.into_iter().map(|item| (item.id, item.amount))),
+        [(None, Some(350))]
+    );
+}
+
+#[test]
+fn give_each_leg_of_an_fx_trade_its_own_entry_reference() {
+    let files = create_files(&Fixture::with_trading_day(), "client-0", 0);
+
+    let references = select_texts(&files["camt.053.xml"], "Ntry/AcctSvcrRef");
+
+    assert_eq!(BTreeSet::from_iter(&references).len(), references.len());
+    let joining_references = select_columns(&files["movements.csv"], &["reference"]);
+    assert!(
+        select_texts(&files["camt.053.xml"], "Refs/AcctSvcrRef")
+            .iter()
+            .all(|text| joining_references.contains(text))
+    );
 }

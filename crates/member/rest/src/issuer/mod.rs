@@ -108,9 +108,10 @@ impl From<IssuerClientError> for Error {
                 IssuerError::Invalid(_) => ErrorCode::InvalidArgument,
                 IssuerError::Unauthorized => ErrorCode::Forbidden,
                 IssuerError::UnknownWithdrawal(_) => ErrorCode::NotFound,
-                IssuerError::Conflict(_) | IssuerError::UnknownTerms(_) | IssuerError::AlreadyDecided(_) => {
-                    ErrorCode::Conflict
-                }
+                IssuerError::Conflict(_)
+                | IssuerError::UnknownTerms(_)
+                | IssuerError::AlreadyDecided(_)
+                | IssuerError::OtherReference(..) => ErrorCode::Conflict,
                 IssuerError::SupplyExceeded(_) => ErrorCode::Refused,
                 IssuerError::Busy => ErrorCode::Overloaded,
             },

@@ -38,6 +38,27 @@ fn compare_a_repeated_id_with_a_deposit_that_was_in_flight_at_a_wipe() {
     assert_eq!(fixture.count_payments(), 2);
 }
 
+#[test]
+fn report_no_conflict_with_an_operation_that_a_restart_can_lose() {
+    let mut fixture = Fixture::new(2);
+    let nodes = fixture.network.configuration.settlement_nodes;
+    fixture
+        .simulation
+        .set_message_filter(move |key, envelope| !nodes.contains(key) && !nodes.contains(&envelope.peer));
+    fixture.start_call(create_deposit("a", "client-0", &[5]));
+    fixture.simulation.run_for(500);
+
+    fixture.start_call(create_deposit("a", "client-0", &[6]));
+    fixture.simulation.run_for(500);
+
+    let replies = fixture.simulation.take_messages(derive_test_key("issuer-operator"));
+    assert_eq!(replies[0].decode::<IssuerResponse>().unwrap().result, Err(IssuerError::Busy));
+    fixture.wipe_issuer();
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.send_call(create_deposit("a", "client-0", &[6])).unwrap();
+    assert_eq!(fixture.get_supply().get_outstanding(), Some(6));
+}
+
 /// Returns the log entry of a deposit of release 0.1.
 fn create_released_entry(id: &str, amount: u64) -> Vec<u8> {
     encode(&(

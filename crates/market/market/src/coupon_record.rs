@@ -1,0 +1,207 @@
+//! The coupons whose holders are recorded, each under the terms and the calendar that were in force at its record time.
+//!
+//! That time is the one of the first date roll or market update from which trades no longer include the coupon. The operators
+//! and the bond's terms thus fix it, and an issuer cannot ask for holdings at any other. Every order in a bond signs a
+//! date bound, so it executes up to that time or not at all. No later update alters a record.
+
+use std::collections::BTreeSet;
+
+use vireo_protocol::{ChangeAction, Configuration};
+
+use crate::{BondInstrument, Date, Distribution, InstrumentId, Market, UpdateError, schedule::Schedule};
+
+/// One period of a bond under one version of its terms.
+#[derive(Clone, Copy)]
+pub struct Coupon<'a> {
+    terms: &'a BondInstrument,
+    start_date: Date,
+    pub date: Date,
+}
+
+#[derive(Clone, Copy)]
+pub struct CouponRecord<'a> {
+    pub coupon: Coupon<'a>,
+    pub record_time_ms: u64,
+}
+
+/// A recorded coupon, which corrections before or after its record time may have given other dates and amounts.
+pub struct CouponVersions<'a> {
+    pub record: CouponRecord<'a>,
+    /// The coupon under each version of the bond's terms. The first is the recorded one.
+    pub versions: Vec<Coupon<'a>>,
+    /// One for each date in `versions`. An announcement or a payment under any of them counts for all.
+    pub names: BTreeSet<Distribution>,
+}
+
+impl Coupon<'_> {
+    /// Returns the coupon on `face` minor units, rounded half up.
+    pub fn compute_amount(&self, face: u64) -> Option<u64> {
+        self.terms.compute_interest(face, self.start_date.0, self.date.0).ok()
+    }
+
+    /// Returns whether the seller keeps this coupon in a trade for `settlement_date`.
+    pub fn is_detached(&self, settlement_date: Date) -> bool {
+        settlement_date >= self.date || self.terms.is_ex_dividend(settlement_date.0, self.date.0)
+    }
+
+    fn get_midpoint(&self) -> Date {
+        Date(self.start_date.0 + jiff::Span::new().days(self.start_date.count_days_until(self.date) / 2))
+    }
+
+    /// Returns whether a correction has turned one of the two into the other.
+    fn is_version_of(&self, other: &Self) -> bool {
+        let has_midpoint =
+            |outer: &Self, inner: &Self| (outer.start_date..outer.date).contains(&inner.get_midpoint());
+        self.terms.coupon_frequency == other.terms.coupon_frequency
+            && has_midpoint(self, other)
+            && has_midpoint(other, self)
+    }
+
+    /// Returns whether trades under `terms` from `settlement_date` on are priced as the payment of this coupon implies.
+    fn is_continued_by(&self, terms: &BondInstrument, settlement_date: Date) -> bool {
+        let get_basis = |coupon: &Coupon| {
+            let BondInstrument { coupon_percent, coupon_frequency, day_count, .. } = *coupon.terms;
+            (coupon.start_date, coupon.date, coupon_percent, coupon_frequency, day_count)
+        };
+        let is_unchanged =
+            |coupon: Coupon| get_basis(&coupon) == get_basis(self) && coupon.is_detached(settlement_date);
+        if settlement_date < self.date {
+            return terms.find_coupon(self.date).is_some_and(is_unchanged);
+        }
+        terms.maturity_date >= self.date
+            && terms.list_coupons(self.date).next().is_none_or(|next| next.start_date == self.date)
+    }
+}
+
+impl BondInstrument {
+    /// Returns the coupons after `date`.
+    pub(crate) fn list_coupons(&self, date: Date) -> impl Iterator<Item = Coupon<'_>> {
+        let find_next = |date: Date| {
+            let date = Some(date.max(self.issue_date)).filter(|date| *date < self.maturity_date)?;
+            let (start, end) = Schedule::new(self)?.find_coupon_period(date.0)?;
+            Some(Coupon { terms: self, start_date: Date(start), date: Date(end) })
+        };
+        std::iter::successors(find_next(date), move |coupon| find_next(coupon.date))
+    }
+
+    /// Returns `None` unless a period ends on `date`.
+    pub fn find_coupon(&self, date: Date) -> Option<Coupon<'_>> {
+        self.list_coupons(Date(date.0.yesterday().ok()?)).next().filter(|coupon| coupon.date == date)
+    }
+}
+
+impl Market {
+    /// Returns whether a block at `ledger_time_ms` still counts for a record at the latest roll or update.
+    pub fn is_recording(&self, ledger_time_ms: u64) -> bool {
+        self.history.rolls.last().is_some_and(|roll| ledger_time_ms <= roll.ledger_time_ms)
+            || self.history.updates.last().is_some_and(|update| ledger_time_ms <= update.ledger_time_ms)
+    }
+
+    /// Returns each version of the terms of bond `id`, with the settlement date and the ledger time at which it ended.
+    fn list_bond_versions(
+        &self,
+        id: &InstrumentId,
+    ) -> impl Iterator<Item = (&BondInstrument, Date, u64)> + use<'_> {
+        let superseded = self.history.superseded_terms.get(id).into_iter().flatten();
+        (superseded.map(|terms| (&terms.instrument, terms.last_date, terms.superseded_at_ms)))
+            .chain(self.get_instrument(id).map(|instrument| (instrument, self.settlement_date, u64::MAX)))
+            .filter_map(|(instrument, date, time_ms)| Some((instrument.get_bond_terms()?, date, time_ms)))
+    }
+
+    /// Returns the coupons that have been detached since the listing of bond `id`, in order.
+    fn list_detached_coupons(&self, id: &InstrumentId) -> Vec<CouponRecord<'_>> {
+        let (rolls, mut records) = (&self.history.rolls, Vec::<CouponRecord>::new());
+        let first_date = rolls.first().map_or(self.settlement_date, |roll| roll.previous_date);
+        let mut first_date = self.history.listing_dates.get(id).copied().unwrap_or(first_date);
+        // The start of the period that trades included under the previous version, and the ledger time at which that ended.
+        let mut open_period: Option<(Date, u64)> = None;
+        for (terms, last_date, end_ms) in self.list_bond_versions(id) {
+            if let Some((start_date, record_time_ms)) = open_period.take() {
+                let coupons =
+                    terms.list_coupons(start_date).take_while(|coupon| coupon.is_detached(first_date));
+                let coupons = coupons.filter(|coupon| coupon.get_midpoint() >= start_date);
+                records.extend(coupons.map(|coupon| CouponRecord { coupon, record_time_ms }));
+            }
+            for coupon in terms.list_coupons(first_date).skip_while(|coupon| coupon.is_detached(first_date)) {
+                if !coupon.is_detached(last_date) {
+                    open_period = Some((coupon.start_date, end_ms));
+                    break;
+                }
+                let roll_count = rolls.partition_point(|roll| !coupon.is_detached(roll.previous_date));
+                let roll = rolls[..roll_count].last();
+                records.extend(roll.map(|roll| CouponRecord { coupon, record_time_ms: roll.ledger_time_ms }));
+            }
+            first_date = last_date;
+        }
+        // An update without `RequireUnchangedCoupons` can attach a coupon again. Its first record stands.
+        records.dedup_by(|later, earlier| later.coupon.get_midpoint() < earlier.coupon.date);
+        records
+    }
+
+    /// Returns the ledger time from which gateways record holders.
+    fn find_first_record_time_ms(&self, configuration: &Configuration) -> u64 {
+        if configuration.get_genesis_spec().get_rules().allows_remittances() {
+            return 0;
+        }
+        let mut changes = configuration.list_changes().iter();
+        let adoption =
+            changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
+        adoption
+            .map_or(u64::MAX, |change| change.get_header().ledger_time_ms + self.get_adoption_overlap_ms())
+    }
+
+    /// Returns the coupons of bond `id` whose holders are recorded, in order.
+    pub fn list_recorded_coupons(
+        &self,
+        configuration: &Configuration,
+        id: &InstrumentId,
+    ) -> Vec<CouponRecord<'_>> {
+        let (mut records, first_time_ms) =
+            (self.list_detached_coupons(id), self.find_first_record_time_ms(configuration));
+        records.retain(|record| record.record_time_ms >= first_time_ms);
+        records
+    }
+
+    /// Returns the record of the coupon that `distribution` names by any of its dates.
+    pub fn find_recorded_coupon(
+        &self,
+        configuration: &Configuration,
+        distribution: &Distribution,
+    ) -> Option<CouponVersions<'_>> {
+        let (id, date) = (&distribution.instrument, distribution.coupon_date?);
+        let records = self.list_recorded_coupons(configuration, id);
+        let is_recorded = |date| records.binary_search_by_key(&date, |record| record.coupon.date).is_ok();
+        let index = records.partition_point(|record| record.coupon.date < date);
+        records.iter().take(index + 1).rev().take(2).find_map(|&record| {
+            let midpoint = record.coupon.get_midpoint();
+            let others =
+                (self.list_bond_versions(id).filter_map(|(terms, ..)| terms.list_coupons(midpoint).next()))
+                    .filter(|other| other.is_version_of(&record.coupon))
+                    .filter(|other| other.date == record.coupon.date || !is_recorded(other.date));
+            let versions = Vec::from_iter([record.coupon].into_iter().chain(others));
+            let create_name =
+                |coupon: &Coupon| Distribution { instrument: id.clone(), coupon_date: Some(coupon.date) };
+            let names = BTreeSet::from_iter(versions.iter().map(create_name));
+            names.contains(distribution).then_some(CouponVersions { record, versions, names })
+        })
+    }
+
+    /// Fails if `next` prices a bond in conflict with a coupon that this market has detached.
+    pub(crate) fn check_coupons_unchanged(&self, next: &Self) -> Result<(), UpdateError> {
+        for (_, instrument) in self.instruments.iter().zip(&next.instruments).filter(|(old, new)| old != new)
+        {
+            if let Some(terms) = instrument.get_bond_terms()
+                && let Some(CouponRecord { coupon, .. }) = self.list_detached_coupons(&instrument.id).pop()
+                && !coupon.is_continued_by(terms, next.settlement_date)
+            {
+                let (id, coupon_date) = (instrument.id.clone(), coupon.date);
+                return Err(if next.settlement_date < coupon_date {
+                    UpdateError::AltersRecordedCoupon { id, coupon_date }
+                } else {
+                    UpdateError::MovesRecordedCoupon { id, coupon_date }
+                });
+            }
+        }
+        Ok(())
+    }
+}
