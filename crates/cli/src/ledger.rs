@@ -3,14 +3,17 @@
 use std::{
     collections::{HashSet, VecDeque},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread::available_parallelism,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     task::JoinSet,
     time::{Instant, timeout_at},
 };
@@ -36,6 +39,8 @@ const CLIENT_OPTIONS: ClientOptions =
 /// A page of trades has about 2 MiB, which a node returns in one response.
 const RECEIPTS_PER_PAGE: u64 = 2_048;
 const MAX_READERS: u64 = 32;
+/// Readers share one link. One more may download at once after a faster page, and one fewer after a slower one.
+const TARGET_PAGE_DURATION: Duration = Duration::from_secs(1);
 /// A batch of this many pages is long enough for its visitor to pipeline its own work.
 const PAGES_PER_BATCH: u64 = 16;
 
@@ -253,7 +258,9 @@ impl LedgerReader {
         let page_count = record_count.saturating_sub(first_sequence).div_ceil(RECEIPTS_PER_PAGE);
         let reader_count = page_count.min(MAX_READERS).min(available_parallelism()?.get() as u64 + 1);
         let (mut tasks, mut page_receivers) = (JoinSet::new(), Vec::new());
+        let (downloads, download_limit) = (Arc::new(Semaphore::new(1)), Arc::new(AtomicU64::new(1)));
         for first_page in 0..reader_count {
+            let (downloads, download_limit) = (downloads.clone(), download_limit.clone());
             let mut reader =
                 Self::start(self.get_configuration().clone(), self.addresses.clone(), self.timeout)
                     .await?
@@ -264,7 +271,24 @@ impl LedgerReader {
                 for page in (first_page..page_count).step_by(reader_count as usize) {
                     let sequence = first_sequence + page * RECEIPTS_PER_PAGE;
                     let sequences = sequence..record_count.min(sequence + RECEIPTS_PER_PAGE);
-                    if page_sender.send(reader.read_receipts(stream, sequences).await).await.is_err() {
+                    let Ok(permit) = downloads.acquire().await else { return };
+                    let started_at = Instant::now();
+                    let receipts = reader.read_receipts(stream, sequences).await;
+                    let is_fast = started_at.elapsed() < TARGET_PAGE_DURATION;
+                    let adjust_limit = |limit| {
+                        Some(if is_fast { limit + 1 } else { limit - 1 })
+                            .filter(|limit| (1..=reader_count).contains(limit))
+                    };
+                    let is_adjusted = download_limit.fetch_update(Relaxed, Relaxed, adjust_limit).is_ok();
+                    permit.forget();
+                    downloads.add_permits(if !is_adjusted {
+                        1
+                    } else if is_fast {
+                        2
+                    } else {
+                        0
+                    });
+                    if page_sender.send(receipts).await.is_err() {
                         return;
                     }
                 }

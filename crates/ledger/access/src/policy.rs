@@ -94,7 +94,7 @@ impl ReadPolicy {
             Query::State { keys } => keys.iter().all(permits_key),
             Query::Holdings(query) => permits_stream(&Stream::Account(query.account)),
             Query::Notes(_) => configuration.venues.iter().any(|venue| venue.decision_nodes.contains(reader)),
-            Query::Blocks { .. } => false,
+            Query::Blocks { .. } | Query::BlockPage { .. } => false,
             Query::Public(query) => permits_page(query),
             Query::Locate(_) => true,
             Query::Confirm(assertion) => {

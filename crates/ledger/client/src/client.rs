@@ -10,7 +10,10 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
     Configuration, EncodedSubmission, Header, Receipt, Stream,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
-    rpc::{Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadCapability, ReadRequest, ReadResult},
+    rpc::{
+        Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadAttempt, ReadCapability, ReadPacer,
+        ReadRequest, ReadResult,
+    },
     wire::{Channel, Envelope, Outbox},
 };
 
@@ -25,10 +28,12 @@ use crate::{
     verifier::{ResponseError, Verifier},
 };
 
-/// How long a node may take, beyond its permitted wait, before another is asked.
+/// The least time that a node may take, beyond its permitted wait, before another is asked.
 const RESPONSE_TIMEOUT_MS: u64 = 300;
-/// How long a late response is still accepted, and how long [`LedgerClient::read`] keeps trying.
+/// The least time for which [`LedgerClient::read`] keeps trying, and for which a result awaits its confirmation.
 const READ_TIMEOUT_MS: u64 = 10_000;
+/// The unanswered requests above which the oldest are forgotten. Their responses are accepted however late until then.
+const MAX_LATE_REQUESTS: usize = 1_024;
 /// The least time between two requests for one purpose, unless the first returned something new.
 const RETRY_DELAY_MS: u64 = 50;
 const MAX_RECORDS_PER_READ: u32 = 4_096;
@@ -62,6 +67,13 @@ enum Purpose {
     Read(u64),
 }
 
+impl Purpose {
+    /// Reads have their own pacer, since the short responses to polls say nothing about large ones.
+    fn get_pacer_index(self) -> usize {
+        matches!(self, Self::Read(_)).into()
+    }
+}
+
 /// Something that the client needs to read, for as long as it needs it.
 struct Task {
     node_index: usize,
@@ -74,15 +86,14 @@ struct Task {
 /// The state of a [`Purpose::Read`].
 struct Read {
     query: Query,
-    deadline_ms: u64,
+    started_ms: u64,
     /// The indexes of the nodes that have answered [`ReadResult::Unauthorized`].
     refusing_nodes: BTreeSet<usize>,
 }
 
 struct SentRequest {
     purpose: Purpose,
-    node_index: usize,
-    sent_ms: u64,
+    attempt: ReadAttempt,
     request: ReadRequest,
 }
 
@@ -99,6 +110,8 @@ pub struct LedgerClient {
     options: ClientOptions,
     rng: ChaCha12Rng,
     nodes: NodeSelector,
+    /// By [`Purpose::get_pacer_index`].
+    pacers: [ReadPacer; 2],
     verifier: Verifier,
     subscription: Subscription,
     submissions: Submissions,
@@ -126,6 +139,7 @@ impl LedgerClient {
             options,
             rng,
             nodes: NodeSelector::default(),
+            pacers: [u64::from(options.max_wait_ms) + RESPONSE_TIMEOUT_MS; 2].map(ReadPacer::new),
             subscription: Subscription::default(),
             submissions: Submissions::default(),
             quorum_read: None,
@@ -173,7 +187,7 @@ impl LedgerClient {
     /// The result is no older than any header that the client holds now.
     pub fn read(&mut self, now_ms: u64, query: Query, outbox: &mut Outbox) -> u64 {
         let read_id = self.allocate_id();
-        let read = Read { query, deadline_ms: now_ms + READ_TIMEOUT_MS, refusing_nodes: BTreeSet::new() };
+        let read = Read { query, started_ms: now_ms, refusing_nodes: BTreeSet::new() };
         self.add_task(now_ms, Purpose::Read(read_id), Some(read));
         self.send_request(now_ms, Purpose::Read(read_id));
         self.flush_requests(outbox);
@@ -319,17 +333,19 @@ impl LedgerClient {
         }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
+            let timeout_ms = self.compute_read_timeout_ms(purpose);
             match (purpose, &self.tasks[&purpose].read) {
-                (Purpose::Read(request_id), Some(read)) if now_ms >= read.deadline_ms => {
+                (Purpose::Read(request_id), Some(read)) if now_ms >= read.started_ms + timeout_ms => {
                     self.tasks.remove(&purpose);
-                    let result = Err(ReadError::Timeout { timeout_ms: READ_TIMEOUT_MS });
+                    let result = Err(ReadError::Timeout { timeout_ms });
                     updates.push(LedgerUpdate::Read { request_id, result });
                 }
                 _ => self.send_request(now_ms, purpose),
             }
         }
-        while let Some(oldest) = self.sent_requests.first_entry()
-            && now_ms >= oldest.get().sent_ms + READ_TIMEOUT_MS
+        while self.sent_requests.len() > MAX_LATE_REQUESTS
+            && let Some(oldest) = self.sent_requests.first_entry()
+            && now_ms >= oldest.get().attempt.sent_ms + READ_TIMEOUT_MS
         {
             oldest.remove();
         }
@@ -377,6 +393,10 @@ impl LedgerClient {
         })
     }
 
+    fn compute_read_timeout_ms(&self, purpose: Purpose) -> u64 {
+        READ_TIMEOUT_MS.max(2 * self.pacers[purpose.get_pacer_index()].compute_timeout_ms())
+    }
+
     fn find_node(&self, peer: &PublicKey) -> Option<usize> {
         self.verifier.configuration.settlement_nodes.iter().position(|node| node == peer)
     }
@@ -412,7 +432,14 @@ impl LedgerClient {
     fn send_request(&mut self, now_ms: u64, purpose: Purpose) {
         let request_id = self.allocate_id();
         let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
-        if task.outstanding_request_id.replace(request_id).is_some() {
+        let pacer = &mut self.pacers[purpose.get_pacer_index()];
+        if let Some(previous_id) = task.outstanding_request_id.replace(request_id) {
+            // A request that a disconnection has ended early does not occupy the link.
+            if let Some(previous) = self.sent_requests.get(&previous_id)
+                && now_ms >= previous.attempt.get_deadline_ms()
+            {
+                pacer.record_timeout(&previous.attempt);
+            }
             self.nodes.record_failure(now_ms, task.node_index);
             task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
         }
@@ -424,17 +451,15 @@ impl LedgerClient {
                 with_counts: purpose == Purpose::Audit,
             },
         };
-        let max_wait_ms = self.options.max_wait_ms;
-        task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
+        let attempt = pacer.start_attempt(now_ms, task.node_index);
+        let (max_wait_ms, query) = (self.options.max_wait_ms, attempt.limit_query(query));
+        task.due_ms = attempt.get_deadline_ms();
         let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
         self.requests.send(
             self.verifier.configuration.settlement_nodes[task.node_index],
             &LedgerRequest::Read(request.clone()),
         );
-        self.sent_requests.insert(
-            request_id,
-            SentRequest { purpose, node_index: task.node_index, sent_ms: now_ms, request },
-        );
+        self.sent_requests.insert(request_id, SentRequest { purpose, attempt, request });
     }
 
     fn handle_quorum_read_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
@@ -463,7 +488,7 @@ impl LedgerClient {
         result: ReadResult,
         updates: &mut Vec<LedgerUpdate>,
     ) {
-        if self.sent_requests.get(&request_id).is_none_or(|sent| sent.node_index != node_index) {
+        if self.sent_requests.get(&request_id).is_none_or(|sent| sent.attempt.node_index != node_index) {
             return;
         }
         let sent = self.sent_requests.remove(&request_id).expect("the request was just found");
@@ -479,11 +504,12 @@ impl LedgerClient {
         };
         let Some(task) = self.tasks.get_mut(&sent.purpose) else { return };
         if task.outstanding_request_id == Some(request_id) {
-            task.due_ms = now_ms + u64::from(max_wait_ms) + RESPONSE_TIMEOUT_MS;
+            task.due_ms = now_ms + sent.attempt.timeout_ms;
         }
         let (min_height, query) = (assertion.height, Query::Confirm(Box::new(assertion)));
         let request = ReadRequest { request_id: self.allocate_id(), min_height, max_wait_ms, query };
-        let (expiry_ms, nodes) = (now_ms + READ_TIMEOUT_MS, &self.verifier.configuration.settlement_nodes);
+        let expiry_ms = now_ms + self.compute_read_timeout_ms(sent.purpose);
+        let nodes = &self.verifier.configuration.settlement_nodes;
         self.confirmations.start_confirmation(
             request,
             expiry_ms,
@@ -515,7 +541,7 @@ impl LedgerClient {
     fn record_refusal(&mut self, sent: &SentRequest, updates: &mut Vec<LedgerUpdate>) {
         if let Purpose::Read(request_id) = sent.purpose
             && let Some(Task { read: Some(read), .. }) = self.tasks.get_mut(&sent.purpose)
-            && read.refusing_nodes.insert(sent.node_index)
+            && read.refusing_nodes.insert(sent.attempt.node_index)
             && read.refusing_nodes.len() == SETTLEMENT_QUORUM
         {
             self.tasks.remove(&sent.purpose);
@@ -531,7 +557,7 @@ impl LedgerClient {
         result: Result<ReadResult, ResponseError>,
         updates: &mut Vec<LedgerUpdate>,
     ) {
-        let (node_index, request_id) = (sent.node_index, sent.request.request_id);
+        let (node_index, request_id) = (sent.attempt.node_index, sent.request.request_id);
         if matches!(result, Ok(ReadResult::Unauthorized)) {
             self.record_refusal(sent, updates);
         }
@@ -556,7 +582,9 @@ impl LedgerClient {
             Err(error) => tracing::warn!(node_index, %error, "a settlement node returned an invalid result"),
         }
         let is_valid = is_available && verified.is_ok();
-        if !is_valid {
+        if is_valid {
+            self.pacers[sent.purpose.get_pacer_index()].record_response(&sent.attempt, now_ms);
+        } else {
             self.nodes.record_failure(now_ms, node_index);
         }
         let has_new_records = updates
@@ -568,8 +596,10 @@ impl LedgerClient {
             task.outstanding_request_id = None;
             task.due_ms = match sent.purpose {
                 Purpose::Audit if is_valid => now_ms + self.options.audit_interval_ms,
-                Purpose::Poll if is_valid && has_new_records => sent.sent_ms + self.options.poll_interval_ms,
-                _ => sent.sent_ms + RETRY_DELAY_MS,
+                Purpose::Poll if is_valid && has_new_records => {
+                    sent.attempt.sent_ms + self.options.poll_interval_ms
+                }
+                _ => sent.attempt.sent_ms + RETRY_DELAY_MS,
             };
             if !is_valid || sent.purpose != Purpose::Poll {
                 task.node_index = self.nodes.select_node(now_ms, &mut self.rng);

@@ -110,7 +110,10 @@ impl Verifier {
             (Query::State { .. }, ReadResult::State(StateValues { certificate, values })) => {
                 Ok(Some(VerifiedRead::State { header: certificate.header, values }))
             }
-            (Query::Blocks { first_height }, ReadResult::Blocks(blocks)) => {
+            (
+                Query::Blocks { first_height } | Query::BlockPage { first_height, .. },
+                ReadResult::Blocks(blocks),
+            ) => {
                 self.verify_blocks(now_ms, *first_height, &blocks)?;
                 Ok((!blocks.is_empty()).then_some(VerifiedRead::Blocks(blocks)))
             }

@@ -26,6 +26,10 @@ struct Fixture {
     outbox: Outbox,
     now_ms: u64,
     updates: Vec<LedgerUpdate>,
+    /// The bytes per millisecond of the client's link, which the responses in transit share equally.
+    link_rate: Option<usize>,
+    /// The responses in transit, each with its remaining bytes.
+    transfers: Vec<(Envelope, usize)>,
 }
 
 impl Fixture {
@@ -37,7 +41,17 @@ impl Fixture {
             configuration.settlement_nodes.iter().map(|key| (*key, committee.create_node())).collect();
         let client =
             LedgerClient::new(configuration, &Secret::from_bytes([seed; 32]), ClientOptions::for_gateway());
-        Self { committee, client, nodes, fault, outbox: Outbox::default(), now_ms: 0, updates: Vec::new() }
+        Self {
+            committee,
+            client,
+            nodes,
+            fault,
+            outbox: Outbox::default(),
+            now_ms: 0,
+            updates: Vec::new(),
+            link_rate: None,
+            transfers: Vec::new(),
+        }
     }
 
     fn run_for(&mut self, duration_ms: u64) {
@@ -60,11 +74,20 @@ impl Fixture {
                     let response =
                         if index < SETTLEMENT_FAULT_BOUND { (self.fault)(response) } else { Some(response) };
                     if let Some(response) = response {
-                        self.updates
-                            .extend(self.client.handle_message(self.now_ms, &Envelope::new(*key, &response)));
+                        let envelope = Envelope::new(*key, &response);
+                        self.transfers.push((envelope.clone(), envelope.payload.len()));
                     }
                 }
             }
+            let share_bytes =
+                self.link_rate.map_or(usize::MAX, |rate| 10 * rate / self.transfers.len().max(1));
+            self.transfers.retain_mut(|(envelope, remaining_bytes)| {
+                *remaining_bytes = remaining_bytes.saturating_sub(share_bytes);
+                if *remaining_bytes == 0 {
+                    self.updates.extend(self.client.handle_message(self.now_ms, envelope));
+                }
+                *remaining_bytes > 0
+            });
         }
     }
 }
@@ -296,4 +319,20 @@ fn report_a_change_before_any_later_receipt_and_reach_the_new_node() {
         fixture.client.submit(fixture.now_ms, submission, &mut fixture.outbox);
         assert!(fixture.outbox.envelopes.iter().any(|envelope| envelope.peer == key));
     }
+}
+
+#[test]
+fn deliver_a_backlog_over_a_link_on_which_a_full_page_outlasts_the_timeout() {
+    const RECORD_COUNT: usize = 4_096;
+    let (mut network, mut fixture) = (TestNetwork::default(), Fixture::new(1, create_fault("silent")));
+    for index in 0..RECORD_COUNT {
+        network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+        fixture.committee.submit(&Submission::Payment(network.deposits[index].clone()));
+    }
+    fixture.run_for(1_000);
+    fixture.link_rate = Some(500);
+    fixture.client.subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+    fixture.run_for(40_000);
+    let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+    assert_eq!(receipts.count(), RECORD_COUNT);
 }

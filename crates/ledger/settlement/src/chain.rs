@@ -15,7 +15,7 @@ use crate::{Block, compute_genesis_digest, node_set::NodeIndex};
 
 /// The number of blocks kept below the certified height, to serve peers and to recognize repeated submissions.
 pub(crate) const RETAINED_BLOCK_COUNT: u64 = 512;
-/// How far consensus may run ahead of this node's certified height before the node stops voting for blocks.
+/// How far finalization may run ahead of this node's certified height before the node stops voting for blocks.
 pub(crate) const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 const MAX_BUFFERED_PROPOSALS_PER_PEER: usize = 4;
 
@@ -56,6 +56,8 @@ pub(crate) struct Ancestry {
     pub parent_wall_time_ms: u64,
     pub parent_certified_height: u64,
     pub parent_added_at_ms: u64,
+    /// The height of the last finalized ancestor.
+    pub finalized_height: u64,
     /// The submissions of the ancestors that are not yet finalized.
     pub submissions: HashSet<Digest>,
 }
@@ -184,13 +186,14 @@ impl Chain {
     /// Returns the ancestry of a child of the notarized block `parent`, or records a missing ancestor.
     pub fn resolve_ancestry(&mut self, now_ms: u64, parent: Digest) -> Option<Ancestry> {
         let mut submissions = HashSet::new();
-        let mut digest = parent;
+        let (mut digest, mut finalized_height) = (parent, self.base.height);
         while digest != self.base.digest {
             let block = self.find_block(&digest)?;
             self.add_block(now_ms, digest, block.clone());
             if block.height <= self.certified_height
                 || self.finalized_digests.get(&block.height) == Some(&digest)
             {
+                finalized_height = block.height;
                 break;
             }
             submissions.extend(&block.submissions);
@@ -202,6 +205,7 @@ impl Chain {
             parent_wall_time_ms: known.map_or(self.base.wall_time_ms, |known| known.block.wall_time_ms),
             parent_certified_height: known.map_or(0, |known| known.block.certified_height),
             parent_added_at_ms: known.map_or(0, |known| known.added_at_ms),
+            finalized_height,
             submissions,
         })
     }
@@ -252,9 +256,12 @@ impl Chain {
         }
     }
 
-    /// Returns the blocks to request. A node that lags further catches up from certified blocks first.
-    pub fn list_missing(&self) -> impl Iterator<Item = Digest> {
-        let finalized = self.missing_finalized.range(..=self.certified_height + MAX_UNCERTIFIED_BLOCKS).rev();
+    /// Returns the blocks to request. A node that lags further catches up from certified blocks first, as far as
+    /// `committee_height`, which its peers have certified.
+    pub fn list_missing(&self, committee_height: u64) -> impl Iterator<Item = Digest> {
+        let can_catch_up = committee_height > self.certified_height;
+        let max_height = if can_catch_up { self.certified_height + MAX_UNCERTIFIED_BLOCKS } else { u64::MAX };
+        let finalized = self.missing_finalized.range(..=max_height).rev();
         (self.missing_for_consensus_request.into_iter().chain(self.missing_tip))
             .chain(finalized.map(|(_, digest)| *digest))
     }
@@ -298,15 +305,15 @@ mod tests {
         let mut chain = Chain::new(base, 0, [blocks[0].clone()]);
         chain.receive_block(0, blocks[2].0, blocks[2].1.clone(), Some(7));
         chain.finalize_view(0, 4, blocks[3].0);
-        assert_eq!(chain.list_missing().collect::<Vec<_>>(), [blocks[3].0]);
+        assert_eq!(chain.list_missing(0).collect::<Vec<_>>(), [blocks[3].0]);
 
         chain.receive_block(0, blocks[3].0, blocks[3].1.clone(), None);
         assert_eq!(list_finalized_heights(&mut chain), [4, 3]);
-        assert_eq!(chain.list_missing().collect::<Vec<_>>(), [blocks[1].0]);
+        assert_eq!(chain.list_missing(0).collect::<Vec<_>>(), [blocks[1].0]);
 
         chain.receive_block(0, blocks[1].0, blocks[1].1.clone(), None);
         assert_eq!(list_finalized_heights(&mut chain), [2, 1]);
-        assert_eq!(chain.list_missing().count(), 0);
+        assert_eq!(chain.list_missing(0).count(), 0);
 
         chain.finalize_height(0, 3, blocks[2].0);
         assert!(list_finalized_heights(&mut chain).is_empty());

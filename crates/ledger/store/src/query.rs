@@ -66,17 +66,20 @@ impl StoreReader {
             Query::Notes(note_ids) => {
                 Ok(Some(ReadResult::Notes(self.shared.notes.contains_ids(note_ids, LookupThreads::Current)?)))
             }
-            Query::Blocks { first_height } => self.read_blocks(*first_height),
+            Query::Blocks { first_height } => self.read_blocks(*first_height, MAX_RESULT_BYTES),
+            Query::BlockPage { first_height, max_bytes } => {
+                self.read_blocks(*first_height, MAX_RESULT_BYTES.min(*max_bytes as usize))
+            }
         }
     }
 
-    fn read_blocks(&self, first_height: u64) -> Result<Option<ReadResult>> {
+    fn read_blocks(&self, first_height: u64, max_bytes: usize) -> Result<Option<ReadResult>> {
         let certified_height = self.shared.history.read().get_height();
         let (mut blocks, mut result_bytes) = (Vec::new(), 0);
         for height in first_height..=certified_height {
             let Some(block) = self.load_block(height)? else { return Ok(Some(ReadResult::Unavailable)) };
             result_bytes += block.byte_count;
-            if result_bytes > MAX_RESULT_BYTES && !blocks.is_empty() {
+            if result_bytes > max_bytes && !blocks.is_empty() {
                 break;
             }
             blocks.push(block.to_certified_block());

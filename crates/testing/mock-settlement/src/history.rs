@@ -74,7 +74,7 @@ impl History {
             Query::Confirm(assertion) => {
                 Some(ReadResult::Confirmed(check_assertion(self, assertion) == Ok(true)))
             }
-            Query::Blocks { first_height } => {
+            Query::Blocks { first_height } | Query::BlockPage { first_height, .. } => {
                 let blocks: Vec<_> = (blocks.iter().skip(first_height.saturating_sub(1) as usize))
                     .map(|block| CertifiedBlock {
                         certificate: block.certificate.clone(),

@@ -5,6 +5,7 @@
 mod assertion;
 mod capability;
 mod holding;
+mod pacer;
 mod public;
 
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
-pub use self::{assertion::*, capability::*, holding::*, public::*};
+pub use self::{assertion::*, capability::*, holding::*, pacer::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
@@ -52,7 +53,7 @@ impl ReadRequest {
     /// Raises the `min_height` of a reader that holds no header to `executed_height`, the highest that the node
     /// may have signed. A restarted reader may have acted on a certificate that only another node has so far.
     pub fn resolve_min_height(&mut self, executed_height: u64) {
-        if self.min_height == 0 && !matches!(self.query, Query::Blocks { .. }) {
+        if self.min_height == 0 && !matches!(self.query, Query::Blocks { .. } | Query::BlockPage { .. }) {
             self.min_height = executed_height;
         }
     }
@@ -90,6 +91,11 @@ pub enum Query {
     Holdings(HoldingQuery),
     /// Whether each of at most [`MAX_NOTES_PER_QUERY`] notes is unspent after the last block that the node has executed.
     Notes(Vec<Nullifier>),
+    /// Like [`Self::Blocks`], but only the first block may take the result above `max_bytes`.
+    BlockPage {
+        first_height: u64,
+        max_bytes: u32,
+    },
 }
 
 impl Query {
@@ -110,7 +116,7 @@ impl Query {
             Self::Records { with_counts: false, .. } => {
                 ReadResult::Records { blocks: Vec::new(), counts: None }
             }
-            Self::Blocks { .. } => ReadResult::Blocks(Vec::new()),
+            Self::Blocks { .. } | Self::BlockPage { .. } => ReadResult::Blocks(Vec::new()),
             Self::Public(_) => ReadResult::Public(None),
             Self::Records { .. }
             | Self::State { .. }

@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::mpsc::{Receiver, RecvTimeoutError, SyncSender},
+    sync::{
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, RecvTimeoutError, SyncSender},
+    },
     time::{Duration, Instant},
 };
 
@@ -62,6 +65,12 @@ impl Schedule {
 
     fn get_released_count(&self) -> u64 {
         self.deadlines_ms.first_key_value().map_or(self.certified_count, |(&index, _)| index)
+    }
+
+    /// Returns the number of packs, from index 0, among which none of this node's share still awaits filing.
+    fn get_filed_count(&self) -> u64 {
+        let mut indexes = self.deadlines_ms.keys().copied();
+        indexes.find(|&index| is_assigned(index, self.own_index)).unwrap_or(self.certified_count)
     }
 
     /// Registers the next pack as certified. `is_held` is whether the pending log has any of it.
@@ -121,13 +130,14 @@ pub(super) fn run_pack_replication(
         if let Some(index) = schedule.take_due_pack(now_ms) {
             file_pack(context, index)?;
         }
-        if schedule.get_released_count() > proofs.get_released_count() {
-            proofs.set_released_count(schedule.get_released_count());
+        proofs.set_released_count(schedule.get_released_count());
+        let filed_count = schedule.get_filed_count();
+        if context.filed_count.swap(filed_count, Relaxed) < filed_count {
             // If the queue is full, that thread is awake.
             let _ = backfill.try_send(None);
         }
         if is_caught_up {
-            context.required_count.get_or_init(|| schedule.get_released_count());
+            context.required_count.get_or_init(|| schedule.certified_count);
         }
         if saved_at.elapsed() >= PROGRESS_INTERVAL {
             proofs.save_progress()?;

@@ -107,6 +107,10 @@ impl ProofStore {
         self.policy.archiver_keys.contains(key)
     }
 
+    pub(super) fn can_discard_proofs(&self) -> bool {
+        self.policy.discard_above_bytes.is_some()
+    }
+
     /// Returns the height up to which the pending log need not keep anything.
     pub fn get_released_height(&self) -> u64 {
         self.get_released_count() * HEIGHTS_PER_PACK

@@ -41,11 +41,13 @@ pub(crate) struct HistoryContext {
     pub(super) store: StoreReader,
     pub(super) pending: Arc<PendingProofs>,
     pub(super) proofs: Arc<ProofStore>,
-    /// The number of packs that the backfill has dealt with, or zero while it fetches receipts.
+    /// The number of packs that the backfill may complete, since the pending log has nothing to add to them.
+    pub(super) filed_count: AtomicU64,
+    /// The number of packs of which no peer can hold anything that this node's share lacks.
     examined_count: AtomicU64,
     /// Set once the store has caught up after the node's start.
     pub(super) caught_up: OnceLock<()>,
-    /// The number of packs that were released at that time.
+    /// The number of packs that were certified at that time.
     pub(super) required_count: OnceLock<u64>,
 }
 
@@ -65,6 +67,7 @@ impl HistoryContext {
             store,
             pending,
             proofs,
+            filed_count: 0.into(),
             examined_count: 0.into(),
             caught_up: OnceLock::new(),
             required_count: OnceLock::new(),
@@ -99,7 +102,7 @@ impl HistoryContext {
         }))
     }
 
-    /// Returns whether the node holds every receipt, and has asked its peers for all the proofs that it has missed.
+    /// Returns whether the node holds every receipt, and every proof of its share that still exists.
     pub fn has_backfilled(&self) -> bool {
         self.store.find_missing_height().is_none()
             && self.required_count.get().is_some_and(|&count| self.examined_count.load(Relaxed) >= count)

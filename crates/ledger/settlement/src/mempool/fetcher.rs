@@ -18,8 +18,8 @@ pub(super) const FETCH_TIMEOUT_MS: u64 = 5_000;
 /// The most missing submissions that one peer may be the first to name.
 pub(super) const MAX_MISSING_PER_PEER: usize = 2 * MAX_SUBMISSIONS_PER_BLOCK;
 
-/// Why a block needs a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Why a block needs a submission. A greater requirement lasts longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Requirement {
     Proposed { height: u64, leader: NodeIndex },
     Finalized { height: u64 },
@@ -108,9 +108,7 @@ impl Fetcher {
         if missing.requirement.is_none() {
             missing.request_at_ms = now_ms;
         }
-        if !matches!(missing.requirement, Some(Requirement::Finalized { .. })) {
-            missing.requirement = Some(requirement);
-        }
+        missing.requirement = missing.requirement.max(Some(requirement));
         self.insert(digest, missing);
     }
 

@@ -222,8 +222,9 @@ impl Mempool {
     ) -> Result<(), E> {
         let SubmissionRecord { digest, sequence, admission_height, deadline_ms, encoded } = record;
         self.next_sequence = self.next_sequence.max(sequence + 1);
-        let is_expired = named_height.max(admission_height + TIME_TO_LIVE_BLOCKS) <= self.certified_height;
-        if is_expired || self.is_certified(&digest) || self.entries.contains_key(&digest) {
+        let is_expired = admission_height + TIME_TO_LIVE_BLOCKS <= self.certified_height;
+        let is_obsolete = named_height <= self.certified_height && (is_expired || self.is_certified(&digest));
+        if is_obsolete || self.entries.contains_key(&digest) {
             return Ok(());
         }
         let (submission, verified) = derive(&encoded)?;
@@ -629,10 +630,12 @@ impl Mempool {
         }
     }
 
-    /// Drops the submissions of a block whose height is certified.
+    /// Drops the submissions of a block whose height is certified, except those that a later block repeats. A node
+    /// that lacked the earlier block may have voted for that one.
     pub fn drop_certified(&mut self, digests: &[Digest]) {
         for digest in digests {
-            if self.is_certified(digest) {
+            let named_height = self.entries.get(digest).map_or(0, |entry| entry.named_height);
+            if self.is_certified(digest) && named_height <= self.certified_height {
                 self.fetcher.remove(digest);
                 self.remove(digest, &SubmitStatus::Stored);
             }

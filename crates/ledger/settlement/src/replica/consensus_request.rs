@@ -73,7 +73,7 @@ pub(super) enum Refusal {
     #[error("the block exceeds the capacity of a lane")]
     OverCapacity,
     #[error(
-        "height {height} is more than {MAX_UNCERTIFIED_BLOCKS} above certified_height {certified_height}"
+        "finalized height {height} is at least {MAX_UNCERTIFIED_BLOCKS} above certified_height {certified_height}"
     )]
     TooFarAhead { height: u64, certified_height: u64 },
 }
@@ -160,6 +160,14 @@ impl Replica {
                             if self.chain.get_block(digest).is_some_and(|known| known.is_synced)
                                 && self.is_certified(block.certified_height) =>
                         {
+                            // One that arrived after its fetch had ended is not pinned yet.
+                            let requirement =
+                                Requirement::Proposed { height: block.height, leader: self.own_index };
+                            self.mempool.require_submissions(
+                                now.monotonic_ms,
+                                &block.submissions,
+                                requirement,
+                            );
                             break Some(*digest);
                         }
                         Availability::Stored | Availability::Pending => None,
@@ -187,9 +195,10 @@ impl Replica {
         height <= self.certifier.get_certified_height().max(self.catch_up.compute_committee_height())
     }
 
+    /// Notarized blocks do not count: only the finalization of a further block lets them be certified.
     fn check_lag(&self, ancestry: &Ancestry) -> Result<(), Refusal> {
-        let (height, certified_height) = (ancestry.parent_height + 1, self.certified_height);
-        if height > certified_height + MAX_UNCERTIFIED_BLOCKS {
+        let (height, certified_height) = (ancestry.finalized_height, self.certified_height);
+        if height >= certified_height + MAX_UNCERTIFIED_BLOCKS {
             return Err(Refusal::TooFarAhead { height, certified_height });
         }
         Ok(())

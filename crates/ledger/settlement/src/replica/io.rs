@@ -66,7 +66,10 @@ pub enum Input {
         results: Vec<(Digest, Result<VerifiedSubmission, InvalidReason>)>,
     },
     /// The valid prefix of a catch-up response.
-    BlocksVerified(Vec<CertifiedBlock>),
+    BlocksVerified {
+        peer: NodeIndex,
+        blocks: Vec<CertifiedBlock>,
+    },
     SubmissionsSynced(Vec<Digest>),
     BlocksSynced(Vec<Digest>),
     /// The store has synced the execution of `executed` and the certificates of `certified`, each in height order.
@@ -79,7 +82,7 @@ pub enum Input {
 /// A computation for a worker thread.
 pub enum Job {
     VerifyRound(Round),
-    VerifyBlocks { first_height: u64, blocks: Vec<CertifiedBlock> },
+    VerifyBlocks { peer: NodeIndex, first_height: u64, blocks: Vec<CertifiedBlock> },
 }
 
 impl Job {
@@ -94,11 +97,11 @@ impl Job {
     pub fn run(self, configuration: &Configuration, rng: &mut impl CryptoRng) -> Input {
         match self {
             Self::VerifyRound(round) => verify_round(configuration, round, rng),
-            Self::VerifyBlocks { first_height, blocks } => {
+            Self::VerifyBlocks { peer, first_height, blocks } => {
                 let valid_prefix = blocks.into_iter().zip(first_height..).take_while(|(block, height)| {
                     block.certificate.header.height == *height && block.verify(configuration, rng).is_ok()
                 });
-                Input::BlocksVerified(valid_prefix.map(|(block, _)| block).collect())
+                Input::BlocksVerified { peer, blocks: valid_prefix.map(|(block, _)| block).collect() }
             }
         }
     }

@@ -91,8 +91,8 @@ impl Replica {
             }
             Input::Message { peer, message } => self.handle_message(now_ms, peer, message, effects),
             Input::CatchUpResponse { peer, request_id, blocks } => {
-                if let Some(request) = self.catch_up.accept_response(peer, request_id) {
-                    let job = Job::VerifyBlocks { first_height: request.first_height, blocks };
+                if let Some(request) = self.catch_up.accept_response(now_ms, peer, request_id) {
+                    let job = Job::VerifyBlocks { peer, first_height: request.first_height, blocks };
                     effects.commands.push(Command::Run(job));
                 }
             }
@@ -135,7 +135,10 @@ impl Replica {
                     effects.commands.push(Command::SubmissionLog(SubmissionLogCommand::Append(records)));
                 }
             }
-            Input::BlocksVerified(blocks) => self.apply_certified_blocks(blocks, effects),
+            Input::BlocksVerified { peer, blocks } => {
+                self.catch_up.finish_request(peer, !blocks.is_empty());
+                self.apply_certified_blocks(blocks, effects);
+            }
             Input::SubmissionsSynced(digests) => {
                 let digests = self.mempool.mark_synced(now_ms, digests);
                 self.announce_submissions(&digests, effects);
@@ -269,7 +272,7 @@ impl Replica {
             && let Some(request) = self.catch_up.take_request(now_ms, self.certifier.get_certified_height())
         {
             tracing::debug!(request.peer, request.first_height, "requesting certified blocks");
-            let query = Query::Blocks { first_height: request.first_height };
+            let query = request.attempt.limit_query(Query::Blocks { first_height: request.first_height });
             let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
             effects
                 .outbox
@@ -278,7 +281,6 @@ impl Replica {
     }
 
     fn apply_certified_blocks(&mut self, blocks: Vec<CertifiedBlock>, effects: &mut Effects) {
-        self.catch_up.finish_request(!blocks.is_empty());
         for block in blocks {
             let height = block.certificate.header.height;
             if height <= self.certifier.get_certified_height() {

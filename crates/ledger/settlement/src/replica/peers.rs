@@ -129,7 +129,8 @@ impl Replica {
     }
 
     pub(super) fn request_blocks(&mut self, now_ms: u64, effects: &mut Effects) {
-        if self.chain.list_missing().next().is_none() {
+        let committee_height = self.catch_up.compute_committee_height();
+        if self.chain.list_missing(committee_height).next().is_none() {
             self.block_request_at_ms = None;
             return;
         }
@@ -137,7 +138,9 @@ impl Replica {
             return;
         }
         self.block_request_at_ms = Some(now_ms + BLOCK_FETCH_RETRY_MS);
-        let message = PeerMessage::Replica(ReplicaMessage::GetBlocks(self.chain.list_missing().collect()));
+        let message = PeerMessage::Replica(ReplicaMessage::GetBlocks(
+            self.chain.list_missing(committee_height).collect(),
+        ));
         let peers = NodeSet::from_peers_of(self.own_index).iter_after(self.last_block_source);
         for peer in peers.take(BLOCK_FETCH_PEER_COUNT) {
             self.last_block_source = peer;

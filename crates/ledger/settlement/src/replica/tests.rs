@@ -501,15 +501,116 @@ fn skip_a_silent_leader_despite_an_overdue_dispute_once_a_quorum_is_heard() {
     assert_eq!(fixture.skipped_views, [1]);
 }
 
+/// Returns a fixture that holds [`MAX_UNCERTIFIED_BLOCKS`] notarized blocks, and the digest of the last.
+fn create_uncertified_chain() -> (Fixture, Digest) {
+    let (_, blocks) = create_blocks(MAX_UNCERTIFIED_BLOCKS);
+    let last_digest = blocks.last().unwrap().0;
+    let blocks = blocks.into_iter().map(|(_, block)| block).collect();
+    let recovery = create_recovery(RecoveredState { blocks, ..RecoveredState::default() });
+    (Fixture::from_recovery(recovery), last_digest)
+}
+
 #[test]
 fn decline_to_extend_a_chain_far_above_the_certified_height() {
-    let (_, blocks) = create_blocks(MAX_UNCERTIFIED_BLOCKS);
-    let parent = blocks.last().unwrap().0;
-    let blocks = blocks.into_iter().map(|(_, block)| block).collect();
-    let mut fixture =
-        Fixture::from_recovery(create_recovery(RecoveredState { blocks, ..RecoveredState::default() }));
+    let (mut fixture, parent) = create_uncertified_chain();
+    fixture.handle_inputs([Input::Finalized { view: MAX_UNCERTIFIED_BLOCKS, digest: parent }]);
     fixture.handle_inputs([Input::Propose { view: MAX_UNCERTIFIED_BLOCKS + 1, parent }]);
     assert_eq!(fixture.conclusions, [None]);
+}
+
+#[test]
+fn extend_a_long_chain_that_only_a_further_block_can_finalize() {
+    let (mut fixture, parent) = create_uncertified_chain();
+    fixture.handle_inputs([Input::Propose { view: MAX_UNCERTIFIED_BLOCKS + 1, parent }]);
+    fixture.advance_to(IDLE_BLOCK_INTERVAL_MS);
+    let block = fixture.take_proposal().expect("the leader must propose");
+
+    let (mut voter, _) = create_uncertified_chain();
+    voter.validate_block(&block);
+    voter.sync_blocks();
+    assert_eq!(voter.conclusions, [Some(compute_digest(&block))]);
+}
+
+#[test]
+fn fetch_a_distant_finalized_block_unless_certified_blocks_are_available() {
+    let (_, blocks) = create_blocks(MAX_UNCERTIFIED_BLOCKS + 2);
+    let (digest, tip) = blocks.last().unwrap().clone();
+    for certified_height in [0, 1] {
+        let mut fixture = Fixture::new();
+        for peer in 1..=6 {
+            fixture
+                .receive_message(peer, ReplicaMessage::Progress { certified_height, signatures: Vec::new() });
+        }
+        fixture.receive_message(LEADER, ReplicaMessage::Proposal(tip.clone()));
+        fixture.handle_inputs([Input::Finalized { view: tip.view, digest }]);
+        fixture.advance_to(100);
+        let is_requested = fixture.take_messages(2).contains(&ReplicaMessage::GetBlocks(vec![tip.parent]));
+        assert_eq!(is_requested, certified_height == 0);
+    }
+}
+
+/// Returns three blocks, of which the last repeats the submission of the first.
+fn create_repeating_chain() -> [Block; 3] {
+    let first = create_first_block(vec![create_candidate(0).digest]);
+    let second = create_child(&first, Vec::new());
+    let third = create_child(&second, first.submissions.clone());
+    [first, second, third]
+}
+
+fn assert_execution_after_finalization(mut fixture: Fixture, block: &Block) {
+    let digest = compute_digest(block);
+    fixture.handle_inputs([Input::Finalized { view: block.view, digest }]);
+    assert!(
+        matches!(fixture.store_commands[..], [StoreCommand::Execute { block_digest, .. }] if block_digest == digest),
+        "a voter must be able to execute the block"
+    );
+}
+
+#[test]
+fn keep_a_voted_submission_that_a_late_certified_block_also_names() {
+    let (mut fixture, [first, second, third]) = (Fixture::new(), create_repeating_chain());
+    let certified = [&first, &second].map(create_executed_header).to_vec();
+    fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified }]);
+    fixture.replica.scheduled_height = second.height;
+    fixture.receive_message(2, ReplicaMessage::Blocks(vec![Arc::new(second)]));
+    fixture.validate_block(&third);
+    fixture.submit(create_candidate(0));
+    fixture.sync_submissions();
+    fixture.sync_blocks();
+    assert_eq!(fixture.conclusions, [Some(compute_digest(&third))]);
+
+    fixture.receive_message(2, ReplicaMessage::Blocks(vec![Arc::new(first)]));
+    assert_execution_after_finalization(fixture, &third);
+}
+
+#[test]
+fn restore_a_voted_submission_that_a_certified_block_also_names() {
+    let blocks = create_repeating_chain();
+    let mut recovery = create_recovery(RecoveredState {
+        certified_header: Some(create_executed_header(&blocks[1])),
+        uncertified_headers: Vec::new(),
+        blocks: blocks.clone().map(Arc::new).to_vec(),
+    });
+    let Candidate { digest, encoded, .. } = create_candidate(0);
+    let record = SubmissionRecord { digest, sequence: 0, admission_height: 2, deadline_ms: 0, encoded };
+    recovery.restore_submission(record).unwrap();
+    assert_execution_after_finalization(Fixture::from_recovery(recovery), &blocks[2]);
+}
+
+#[test]
+fn fetch_a_repeated_submission_until_its_last_block_is_certified() {
+    let (mut fixture, blocks) = (Fixture::new(), create_repeating_chain());
+    for block in &blocks {
+        fixture.receive_message(LEADER, ReplicaMessage::Proposal(Arc::new(block.clone())));
+        fixture.handle_inputs([Input::Finalized { view: block.view, digest: compute_digest(block) }]);
+    }
+    let certified = vec![create_executed_header(&blocks[0])];
+    fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified }]);
+    fixture.sent.clear();
+    fixture.advance_to(1_000);
+    assert!(
+        fixture.take_messages(2).contains(&ReplicaMessage::GetSubmissions(blocks[2].submissions.clone()))
+    );
 }
 
 #[test]

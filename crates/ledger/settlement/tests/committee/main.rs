@@ -6,6 +6,7 @@ mod fixtures;
 mod halt_observer;
 mod network;
 mod peer_link;
+mod readiness;
 
 use std::{thread, time::Duration};
 

@@ -238,22 +238,27 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
         }
     }
 
+    /// Returns the headers of the blocks up to `last_height` that have proofs.
+    pub fn list_proved_headers(&mut self, last_height: u64) -> Vec<Header> {
+        let mut blocks = self.read_blocks(15, last_height);
+        blocks.retain(|block| needs_proofs(&block.records));
+        assert!(!blocks.is_empty());
+        blocks.iter().map(|block| block.certificate.header).collect()
+    }
+
+    pub fn has_proofs(&self, index: usize, header: &Header) -> bool {
+        let directory = self.nodes[index].config.data_directory.join(PROOFS_DIRECTORY);
+        let proofs = Pack::read_height(&directory, header.height).unwrap();
+        proofs.is_some_and(|proofs| proofs.is_input_of(header, self.configuration.get_network_id()))
+    }
+
     /// Waits until the packs of 6 nodes hold the proofs of each height that node 15 has certified.
     pub fn wait_for_proof_copies(&mut self) {
         let height = self.get_height(15);
-        let mut blocks = self.read_blocks(15, height);
-        blocks.retain(|block| needs_proofs(&block.records));
-        assert!(!blocks.is_empty());
-        for header in blocks.iter().map(|block| block.certificate.header) {
+        for header in self.list_proved_headers(height) {
             self.retry_until(|network| {
-                let has_copy = |node: &&Node| {
-                    let proofs =
-                        Pack::read_height(&node.config.data_directory.join(PROOFS_DIRECTORY), header.height);
-                    proofs.unwrap().is_some_and(|proofs| {
-                        proofs.is_input_of(&header, network.configuration.get_network_id())
-                    })
-                };
-                (network.nodes.iter().filter(has_copy).count() > SETTLEMENT_FAULT_BOUND).then_some(())
+                let holders = (0..SPARE_NODES.end).filter(|&index| network.has_proofs(index, &header));
+                (holders.count() > SETTLEMENT_FAULT_BOUND).then_some(())
             });
         }
     }
