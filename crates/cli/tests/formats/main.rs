@@ -1,6 +1,9 @@
 //! Tests that fail when a wire or disk format changes. `docs/formats.md` says what to do then.
 
 mod declarations;
+#[path = "../http/mod.rs"]
+mod http;
 mod stored_network;
+mod stored_network_47127f6;
 #[path = "../support/mod.rs"]
 mod support;

@@ -34,33 +34,33 @@ use crate::support::{
 const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network.tar.zst");
 /// The stored ledger begins on 2025-01-01, since nodes would not extend it on a machine whose clock is behind it.
 const START_UNIX_TIME_MS: i64 = 1_735_689_600_000;
-const CLIENT: &str = "client-1";
-const DEALERS: [&str; 2] = ["auto-dealer-1", "auto-dealer-2"];
-const BOND: &str = "ZZ0000000016";
-const GENESIS: &str = "--genesis net/genesis.json";
+pub const CLIENT: &str = "client-1";
+pub const DEALERS: [&str; 2] = ["auto-dealer-1", "auto-dealer-2"];
+pub const BOND: &str = "ZZ0000000016";
+pub const GENESIS: &str = "--genesis net/genesis.json";
 const ISSUER_CONFIG: &str = "--config net/nodes/issuer-0/config.toml";
 
 /// Returns the order's row.
-fn submit_order(test: &TestNetwork, order_id: &str, options: &str) -> Value {
+pub fn submit_order(test: &TestNetwork, order_id: &str, options: &str) -> Value {
     let [first, second] = DEALERS;
     let terms = format!("--instrument {BOND} --side buy --quantity 1000 --dealer {first} --dealer {second}");
     test.read_json(&format!("order submit --id {order_id} {terms} {options}"), 0)[0].take()
 }
 
-fn read_order(test: &TestNetwork, order_id: &str) -> Value {
+pub fn read_order(test: &TestNetwork, order_id: &str) -> Value {
     test.read_json(&format!("order status {order_id}"), 0)[0].take()
 }
 
-fn deposit_cash(test: &TestNetwork) {
+pub fn deposit_cash(test: &TestNetwork) {
     test.run_vireo(&format!("issuer deposit --id cash --to {CLIENT} --asset USD --amount 10000"));
 }
 
-fn transfer_cash(test: &TestNetwork) {
+pub fn transfer_cash(test: &TestNetwork) {
     test.run_vireo("wallet transfer --id transfer --to client-2 --asset USD --amount 100");
 }
 
 /// Returns the MsgSeqNum of the gateway's answer to a Logon with `sequence`.
-fn log_on_to_fix(test: &TestNetwork, sequence: u64) -> u64 {
+pub fn log_on_to_fix(test: &TestNetwork, sequence: u64) -> u64 {
     let gateways = &test.network.get_endpoints().gateways;
     let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == CLIENT).unwrap();
     let header = Header {
@@ -91,7 +91,7 @@ fn list_settlement_nodes() -> impl Iterator<Item = String> {
 }
 
 /// Starts the settlement nodes with their clocks at [`START_UNIX_TIME_MS`].
-fn start_backdated_nodes(
+pub fn start_backdated_nodes(
     directory: &TestDirectory,
     layout: &Layout,
     scratch_directory: &Path,
@@ -161,8 +161,8 @@ fn write_checkpoints(layout: &Layout) {
     }
 }
 
-fn write_fixture(directory: &Path) {
-    let mut encoder = zstd::Encoder::new(File::create(FIXTURE_FILE).unwrap(), 19).unwrap();
+pub fn write_fixture(directory: &Path, fixture_file: &str) {
+    let mut encoder = zstd::Encoder::new(File::create(fixture_file).unwrap(), 19).unwrap();
     // The nodes' files repeat one another across the whole archive.
     encoder.window_log(27).unwrap();
     let mut archive = tar::Builder::new(encoder);
@@ -190,7 +190,7 @@ fn regenerate_the_stored_network() {
     create_history(&test);
     test.network.stop().unwrap();
     write_checkpoints(&layout);
-    write_fixture(test.get_root());
+    write_fixture(test.get_root(), FIXTURE_FILE);
 }
 
 fn check_exported_files(directory: &TestDirectory) {
@@ -218,7 +218,7 @@ fn convert_value_dates(statement: &str) -> String {
     statement.split_inclusive("<ValDt>").map(convert_entry).collect()
 }
 
-fn apply_change(test: &TestNetwork, proposal: &str) {
+pub fn apply_change(test: &TestNetwork, proposal: &str) {
     test.run_vireo(&format!("change propose --output next.json {proposal}"));
     for index in 0..3 {
         test.run_vireo(&format!("change sign next.json --key net/keys/operator-{index}.key {GENESIS} --yes"));
@@ -261,7 +261,7 @@ fn check_statements(test: &TestNetwork) {
 
 /// Checks the client's balances, in its gateway and from its seed alone.
 #[track_caller]
-fn check_balances(test: &TestNetwork, expected_cash: &str, expected_bonds: &str) {
+pub fn check_balances(test: &TestNetwork, expected_cash: &str, expected_bonds: &str) {
     let restored = test.read_json("wallet restore --seed-file seed.key", 0)["balances"].take();
     for (rows, field) in [(test.read_json("wallet balances", 0), "available"), (restored, "spendable")] {
         let find_amount =
@@ -344,11 +344,16 @@ fn check_adopted_proof_scheme(test: &TestNetwork) {
     assert!(submissions.iter().any(|submission| matches!(submission, Submission::Payment(_))));
 }
 
+pub fn unpack_fixture(fixture_file: &str) -> TestDirectory {
+    let directory = TestDirectory::for_member(CLIENT);
+    let decoder = zstd::Decoder::new(File::open(fixture_file).unwrap()).unwrap();
+    tar::Archive::new(decoder).unpack(directory.get_root()).unwrap();
+    directory
+}
+
 #[test]
 fn open_the_stored_network_and_continue_trading() {
-    let directory = TestDirectory::for_member(CLIENT);
-    let decoder = zstd::Decoder::new(File::open(FIXTURE_FILE).unwrap()).unwrap();
-    tar::Archive::new(decoder).unpack(directory.get_root()).unwrap();
+    let directory = unpack_fixture(FIXTURE_FILE);
     check_exported_files(&directory);
 
     let test = directory.start_network();

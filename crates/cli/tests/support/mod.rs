@@ -29,16 +29,22 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct TestDirectory {
     directory: TempDir,
     member: Option<&'static str>,
+    executable: PathBuf,
 }
 
 impl TestDirectory {
     pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), member: None }
+        Self { directory: tempfile::tempdir().unwrap(), member: None, executable: EXECUTABLE.into() }
     }
 
     /// Makes `member` the default of `--member`.
     pub fn for_member(member: &'static str) -> Self {
         Self { member: Some(member), ..Self::new() }
+    }
+
+    /// Runs commands and nodes with another release's `executable`.
+    pub fn with_executable(self, executable: PathBuf) -> Self {
+        Self { executable, ..self }
     }
 
     pub fn get_root(&self) -> &Path {
@@ -55,7 +61,7 @@ impl TestDirectory {
     }
 
     pub fn create_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(EXECUTABLE);
+        let mut command = Command::new(&self.executable);
         command.args(arguments.split(' ')).current_dir(self.get_root()).stdin(Stdio::null());
         command.env("VIREO_NETWORK", NETWORK_DIRECTORY).envs(self.member.map(|id| ("VIREO_MEMBER", id)));
         command
@@ -98,7 +104,7 @@ impl TestDirectory {
 
     pub fn start_network(self) -> TestNetwork {
         let (directory, runtime) = (self.get_path(NETWORK_DIRECTORY), Runtime::new().unwrap());
-        let network = runtime.block_on(Network::start(&directory, Path::new(EXECUTABLE))).unwrap();
+        let network = runtime.block_on(Network::start(&directory, &self.executable)).unwrap();
         TestNetwork { runtime, network, directory: self }
     }
 }

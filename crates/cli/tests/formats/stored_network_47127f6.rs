@@ -1,0 +1,220 @@
+//! A network that commit `47127f6` created, stopped with a pending claim, an unanswered challenge and a half-paid coupon.
+//!
+//! `network-47127f6.tar.zst` holds the keys of that network. They protect nothing.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use vireo_harness::network::Layout;
+
+use crate::{
+    http::call_api,
+    stored_network::*,
+    support::{TestDirectory, TestNetwork, wait_until},
+};
+
+const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network-47127f6.tar.zst");
+const DEALER_GATEWAY: &str = "gateway-dealer-0";
+const CLIENT_GATEWAY: &str = "net/nodes/gateway-client-0";
+
+#[track_caller]
+fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body: &str) -> Value {
+    let gateways = &test.network.get_endpoints().gateways;
+    let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == member).unwrap();
+    let (status, body) = call_api(method, &format!("{}{path}", gateway.rest_url), &gateway.token, body);
+    assert_eq!(status, 200, "{path}: {body}");
+    body
+}
+
+fn change_note(test: &TestNetwork, kind: &str, coupon_percent: u8) {
+    let header =
+        "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date";
+    let row = format!("NOTE,bond,EUR,{coupon_percent},2,30E/360,2025-01-18,2030-01-18");
+    fs::write(test.get_path("note.csv"), format!("{header}\n{row}\n")).unwrap();
+    apply_change(test, &format!("{kind} note.csv"));
+}
+
+/// Returns the coupon's paid amount and unpaid face.
+fn read_coupon(test: &TestNetwork) -> [Value; 2] {
+    let rows = test.read_json("issuer distributions --instrument NOTE", 0);
+    ["paid_amount", "unpaid_face"].map(|field| rows[0][field].clone())
+}
+
+/// Pays the client, at a rate that was corrected after the record time, and stops the issuer before it pays the dealer.
+fn pay_half_of_coupon(test: &TestNetwork) {
+    change_note(test, "list-instruments", 4);
+    for member in [CLIENT, DEALERS[0]] {
+        test.run_vireo(&format!(
+            "issuer deposit --id note-{member} --to {member} --asset NOTE --amount 1000"
+        ));
+    }
+    test.network.kill_node(DEALER_GATEWAY).unwrap();
+    apply_change(test, "roll-date 2027-01-18");
+    change_note(test, "correct-instruments", 6);
+    test.run_vireo("issuer pay-coupon --instrument NOTE --date 2027-01-18");
+    wait_until(|| read_coupon(test) == ["30.00", "1000.00"]);
+    test.network.kill_node("issuer-0").unwrap();
+    test.network.restart_node(DEALER_GATEWAY).unwrap();
+    test.run_vireo(&format!("wallet balances --member {}", DEALERS[0]));
+}
+
+fn submit_failing_order(test: &TestNetwork) -> Value {
+    let terms = format!("--instrument {BOND} --side buy --quantity 1000 --limit 90 --dealer {}", DEALERS[0]);
+    test.read_json(&format!("order submit --id failed {terms}"), 1)[0].take()
+}
+
+fn list_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
+    let page = call_gateway(test, CLIENT, "GET", &format!("/v1/events?cursor={cursor}"), "");
+    let mut events = page["items"].as_array().unwrap().clone();
+    if !events.is_empty() {
+        events.extend(list_events(test, page["next_cursor"].as_str().unwrap()));
+    }
+    events
+}
+
+/// Returns the type, order id and status of each of the client's events after `cursor` that ends an order.
+fn list_final_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
+    let events = list_events(test, cursor).into_iter().filter(|event| event["is_final"] == true);
+    events.map(|event| json!([event["type"], event["order_id"], event["status"]])).collect()
+}
+
+fn create_history(test: &TestNetwork) {
+    log_on_to_fix(test, 1);
+    deposit_cash(test);
+    for dealer in DEALERS {
+        test.run_vireo(&format!("issuer deposit --id {dealer} --to {dealer} --asset {BOND} --amount 10000"));
+    }
+    transfer_cash(test);
+    call_gateway(test, "client-2", "PUT", "/v1/controls/kill-switch", r#"{"is_on": true}"#);
+    let limits = json!({ "instruments": [{ "instrument": BOND, "max_quantity": "1000" }] });
+    call_gateway(test, CLIENT, "PUT", "/v1/controls/limits", &limits.to_string());
+    submit_order(test, "before-cursor", "--mode proven");
+    let cursor = call_gateway(test, CLIENT, "GET", "/v1/events", "")["next_cursor"].take();
+    fs::write(test.get_path("cursor"), cursor.as_str().unwrap()).unwrap();
+    submit_order(test, "proven", "--mode proven");
+    submit_failing_order(test);
+    pay_half_of_coupon(test);
+    wait_until(|| list_final_events(test, cursor.as_str().unwrap()).len() == 2);
+    for command in [
+        "trade disclose --order proven --output disclosure.json",
+        "wallet export-seed --output seed.key",
+        "history archive --output archive",
+        &format!("backup create --config {CLIENT_GATEWAY}/config.toml --output backup"),
+    ] {
+        test.run_vireo(command);
+    }
+    let statement = test.run_vireo("statement --output statement --save-checkpoint checkpoint --json");
+    fs::write(test.get_path("statement.json"), statement).unwrap();
+    for order_id in ["challenged", "pending"] {
+        submit_order(test, order_id, "--mode optimistic --no-wait");
+        wait_until(|| read_order(test, order_id)["status"] == "pending");
+    }
+    let nullifier = read_order(test, "challenged")["nullifier"].take();
+    // Nobody remains that could defend the claim.
+    test.network.kill_node("gateway-client-0").unwrap();
+    for role in ["decision", "instruction"] {
+        (0..7).for_each(|index| test.network.kill_node(&format!("{role}-0-{index}")).unwrap());
+    }
+    test.run_vireo(&format!("trade challenge {} --member {}", nullifier.as_str().unwrap(), DEALERS[0]));
+    test.network.kill_node(DEALER_GATEWAY).unwrap();
+    wait_until(|| test.run_vireo("trade list --json").contains("challenged"));
+}
+
+#[test]
+#[ignore = "replaces the fixture; VIREO_RELEASE must name the executable of commit 47127f6"]
+fn regenerate_the_network_of_47127f6() {
+    let executable = std::env::var_os("VIREO_RELEASE").expect("VIREO_RELEASE is not set");
+    let directory = TestDirectory::for_member(CLIENT).with_executable(executable.into());
+    directory.run_vireo("network up --directory net --sandbox --profile 1x1x1");
+    directory.run_vireo("network down --directory net");
+    // The network starts again from its genesis, backdated and without the sandbox's thousands of notes.
+    for node in fs::read_dir(directory.get_path("net/nodes")).unwrap() {
+        let data_directory = node.unwrap().path().join("data");
+        if data_directory.exists() {
+            fs::remove_dir_all(data_directory).unwrap();
+        }
+    }
+    let (layout, scratch_directory) =
+        (Layout::new(&directory.get_path("net")).unwrap(), tempfile::tempdir().unwrap());
+    let settlement_nodes = start_backdated_nodes(&directory, &layout, scratch_directory.path());
+    let test = directory.start_network();
+    create_history(&test);
+    drop(settlement_nodes);
+    test.network.stop().unwrap();
+    write_fixture(test.get_root(), FIXTURE_FILE);
+}
+
+fn check_stored_answers(test: &TestNetwork) {
+    assert_eq!(call_gateway(test, "client-2", "GET", "/v1/controls", "")["is_kill_switch_on"], true);
+    let controls = call_gateway(test, CLIENT, "GET", "/v1/controls", "");
+    assert_eq!(controls["limits"]["instruments"][0]["max_quantity"], "1000.00");
+    let failure = call_gateway(test, CLIENT, "GET", "/v1/orders/failed", "");
+    assert_eq!(json!([failure["reason"], failure["is_final"]]), json!(["no_trade", true]));
+    assert_eq!(submit_failing_order(test)["status"], "no_trade");
+    let stored: Value = serde_json::from_str(&test.read_file("statement.json")).unwrap();
+    test.run_vireo(&format!("statement --output repeated --height {}", stored["closing_height"]));
+    for file in ["blotter.csv", "balances.csv", "movements.csv", "semt.002.xml", "camt.053.xml"] {
+        assert_eq!(test.read_file(&format!("repeated/{file}")), test.read_file(&format!("statement/{file}")));
+    }
+}
+
+fn check_continued_trading(test: &TestNetwork) {
+    for order_id in ["challenged", "pending"] {
+        let read_status = || call_gateway(test, CLIENT, "GET", &format!("/v1/orders/{order_id}"), "");
+        wait_until(|| read_status()["is_final"] == true);
+        assert_eq!(read_status()["status"], "settled");
+    }
+    wait_until(|| read_coupon(test)[1] == "0.00");
+    assert_eq!(read_coupon(test)[0], "60.00");
+    // The stored ids are in use, so only the last of these commands has an effect.
+    deposit_cash(test);
+    transfer_cash(test);
+    for order_id in ["proven", "new"] {
+        assert_eq!(submit_order(test, order_id, "--mode proven")["status"], "settled");
+    }
+    // The two trades before the roll cost 996.92 each, and the three after it 997.27.
+    check_balances(test, "4914.35", "5000.00");
+    assert_eq!(test.read_json("statement --output next --after-checkpoint checkpoint", 0)["trade_count"], 3);
+    test.run_vireo("history archive --output archive");
+    assert_eq!(test.read_json(&format!("audit archive {GENESIS}"), 0)["trade_count"], 5);
+    test.network.check_processes().unwrap();
+}
+
+#[test]
+fn open_the_network_of_47127f6_and_continue_trading() {
+    let directory = unpack_fixture(FIXTURE_FILE);
+    directory.run_vireo(&format!("trade verify disclosure.json {GENESIS} --market net/market.json"));
+    let test = directory.start_network();
+
+    check_stored_answers(&test);
+    assert_eq!(log_on_to_fix(&test, 2), 2);
+    check_continued_trading(&test);
+
+    wait_until(|| list_final_events(&test, &test.read_file("cursor")).len() >= 5);
+    let mut events = list_final_events(&test, &test.read_file("cursor"));
+    events.sort_by_key(Value::to_string);
+    assert_eq!(events[0], json!(["order", "failed", "failed"]));
+    assert_eq!(
+        events[1..],
+        ["challenged", "new", "pending", "proven"].map(|id| json!(["trade", id, "settled"]))
+    );
+    let mut later_events = list_events(&test, "start");
+    // The stored blocks are backdated, so these show that both claims and the challenge were open.
+    later_events.retain(|event| event["type"] == "trade" && event["time"].as_str() > Some("2025-01-02"));
+    let count_events = |status| later_events.iter().filter(|event| event["status"] == status).count();
+    assert_eq!(count_events("settled"), 3, "{later_events:?}");
+    assert!(count_events("defended") > 0, "{later_events:?}");
+    test.run_vireo("trade disclose --order pending --output pending.json");
+    test.run_vireo(&format!("trade verify pending.json {GENESIS} --market net/market.json"));
+}
+
+#[test]
+fn restore_a_gateway_backup_of_47127f6_and_continue_trading() {
+    let directory = unpack_fixture(FIXTURE_FILE);
+    fs::remove_dir_all(directory.get_path(&format!("{CLIENT_GATEWAY}/data"))).unwrap();
+    directory.run_vireo(&format!("backup restore backup --config {CLIENT_GATEWAY}/config.toml"));
+    let test = directory.start_network();
+
+    check_stored_answers(&test);
+    check_continued_trading(&test);
+}
