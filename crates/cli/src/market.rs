@@ -107,8 +107,9 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
     }
 }
 
-pub fn create_publisher(network: &NetworkFiles, signing_key: SigningKey) -> Publisher<'_> {
-    let addresses = network.endpoints.create_address_book();
+pub fn create_publisher(network: &NetworkFiles) -> Publisher<'_> {
+    let (addresses, signing_key) =
+        (network.endpoints.create_address_book(), SigningKey::generate(&mut rand::rng()));
     Publisher { configuration: &network.configuration, addresses, signing_key, timeout: network.timeout }
 }
 
@@ -125,21 +126,25 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             InvalidArgument::new("--key", format!("the market's price publisher is {expected_key}")).into()
         );
     }
-    let publisher = create_publisher(&network, signing_key);
-    // A publication repeats the previous one's other entries, which this directory may lack.
-    let market = publisher.fetch_publication(market).await.context("cannot read the latest publication")?;
-    let prices = arguments.prices.map(|path| load_reference_prices(&path, &market, options)).transpose()?;
-    let values = arguments.currencies.map(|path| load_currency_values(&path, options)).transpose()?;
-    let changes =
-        ReferenceData { prices: prices.unwrap_or_default(), currency_values: values.unwrap_or_default() };
-    let (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len());
-    let publication =
-        market.sign_publication(changes, SystemClock.get_unix_time_ms(), &publisher.signing_key);
-    let market = market
-        .apply_publication(publication.into())
-        .context("no publication can follow the latest; appoint another publisher")?;
-    let Delivery { stored_count, holder_count } =
-        publisher.send_publication(&market).await.context("the publication is not confirmed")?;
+    let load_changes = |market: &Market| {
+        let prices =
+            arguments.prices.as_ref().map(|path| load_reference_prices(path, market, options)).transpose()?;
+        let values =
+            arguments.currencies.as_ref().map(|path| load_currency_values(path, options)).transpose()?;
+        anyhow::Ok(ReferenceData {
+            prices: prices.unwrap_or_default(),
+            currency_values: values.unwrap_or_default(),
+        })
+    };
+    let (mut price_count, mut currency_count) = (0, 0);
+    let count_changes = |market: &Market| {
+        load_changes(market).inspect(|changes| {
+            (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len())
+        })
+    };
+    let (market, Delivery { stored_count, holder_count }) = create_publisher(&network)
+        .publish_prices(market, &signing_key, SystemClock.get_unix_time_ms(), count_changes)
+        .await?;
     UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
     arguments.format.print_result(
         &json!({

@@ -4,12 +4,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
-use vireo_crypto::{Digest, PublicKey, SigningKey};
+use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone, list_market_commitments,
 };
 use vireo_market_sync::{Delivery, read_market};
-use vireo_protocol::{ChangeAction, Configuration};
+use vireo_protocol::{ChangeAction, Configuration, SignedChange};
 use vireo_runtime::Role;
 
 use super::{
@@ -162,11 +162,19 @@ impl MarketProposal {
     }
 }
 
-/// Fails if change `number` with `update` would have no effect, or if this directory could not publish it.
-pub(super) fn check_update(network: &NetworkFiles, number: u32, update: &MarketUpdate) -> Result<()> {
+/// Unless `signed` is final, fails if `update` would have no effect, and otherwise has the decision nodes store it.
+pub(super) async fn prepare_update(
+    network: &NetworkFiles,
+    signed: &SignedChange,
+    update: &MarketUpdate,
+) -> Result<()> {
+    let number = signed.change.number;
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
     if number > network.configuration.get_change_count() && market.get_update_count() == index {
         market.check_update(update)?;
+        (create_publisher(network).stage_update(&market, signed, update).await).with_context(|| {
+            format!("change {number} is not submitted, because its market update is not stored")
+        })?;
     }
     Ok(())
 }
@@ -182,7 +190,7 @@ pub(super) async fn publish_update(
     let (market, index) = load_market_at(network, number - 1)?;
     let update = (market.get_update_count() == index).then_some(update);
     let market = advance_market(network, market, update.as_slice()).await?;
-    let publisher = create_publisher(network, SigningKey::generate(&mut rand::rng()));
+    let publisher = create_publisher(network);
     let Delivery { stored_count, holder_count } = (publisher.send_updates(&market, index).await)
         .with_context(|| {
             format!("change {number} is final, but its market update is not stored; submit it again")

@@ -22,7 +22,7 @@ use vireo_reports::{
 use vireo_runtime::{CHANGES_FILE, read_json, write_changes};
 
 use self::{
-    market::{MarketProposal, check_update, publish_update, read_signer_market},
+    market::{MarketProposal, prepare_update, publish_update, read_signer_market},
     market_description::UpdateDescriber,
     proposal::Proposal,
 };
@@ -180,7 +180,9 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
     (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     roll_schedule::save_rolls(&network).await?;
-    update.iter().try_for_each(|update| check_update(&network, number, update))?;
+    if let Some(update) = &update {
+        prepare_update(&network, &signed, update).await?;
+    }
     network.configuration = ledger.submit_change(&signed).await?;
     save_changes(&network)?;
     let certified = &network.configuration.list_changes()[number as usize - 1];

@@ -69,10 +69,8 @@ async fn submit_file(
     format: OutputFormat,
 ) -> Result<()> {
     let deposits = read_deposit_file(path, &network.load_market()?)?;
-    let (client, deposit_count, mut new_count) = (connect_to_issuer(network).await?, deposits.len(), 0);
-    for chunk in deposits.chunks(MAX_DEPOSITS_PER_CALL) {
-        new_count += client.check_deposits(chunk.to_vec()).await?;
-    }
+    let (client, deposit_count) = (connect_to_issuer(network).await?, deposits.len());
+    let new_count = client.check_deposits(&deposits).await?;
     let mut height = None;
     if !is_dry_run {
         let calls =

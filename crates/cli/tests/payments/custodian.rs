@@ -111,3 +111,20 @@ fn deposit_a_whole_file_once_or_none_of_it() {
         assert_eq!(test.read_available("client-1", "USD"), "1003001500.00");
     }
 }
+
+#[test]
+fn refuse_a_deposit_file_whose_calls_together_exceed_the_supply_limit() {
+    let test = TestNetwork::start();
+    let create_row = |index| {
+        format!("DEP-{index},client-1,USD,{}\n", if index % 10_000 == 0 { 5 * 10u64.pow(16) } else { 1 })
+    };
+    let rows: String = (0..=10_000).map(create_row).collect();
+    std::fs::write(test.get_path("deposits.csv"), format!("deposit_id,member_id,asset,amount\n{rows}"))
+        .unwrap();
+
+    test.check_error(
+        "issuer deposit --file deposits.csv --dry-run",
+        1,
+        "the outstanding amount of USD would exceed",
+    );
+}

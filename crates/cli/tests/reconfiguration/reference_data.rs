@@ -8,9 +8,10 @@ use vireo_harness::{
     network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
-use vireo_market::{Instrument, MarketChange, MarketUpdate};
+use vireo_market::{Instrument, Market, MarketChange, MarketUpdate};
+use vireo_market_sync::{MarketStore, UpdatesFile};
 use vireo_protocol::{ChangeAction, SignedChange, Submission};
-use vireo_prover::testing::derive_test_keys;
+use vireo_prover::testing::{create_market_spec, derive_test_keys};
 
 use crate::{
     SCENARIO, TestDirectory, TestNetwork,
@@ -130,6 +131,63 @@ fn correct_a_listing_and_keep_the_terms_of_its_past_trades() {
         2,
         "suspended",
     );
+}
+
+#[test]
+fn keep_the_prices_of_every_concurrent_publication() {
+    const COMMAND_COUNT: usize = 4;
+    let test = start_sandbox(COMMAND_COUNT);
+    for price in ["91", "92", "93", "94", "95"] {
+        let publish_price = |index| {
+            let text = format!("instrument_id,reference_price\nNOTE-{index},{price}\n");
+            fs::write(test.get_path(&format!("{index}.csv")), text).unwrap();
+            test.create_command(&format!("market publish-prices --prices {index}.csv --timeout 180"))
+                .spawn()
+                .unwrap()
+        };
+        for mut command in std::array::from_fn::<_, COMMAND_COUNT, _>(publish_price) {
+            assert!(command.wait().unwrap().success());
+        }
+        fs::write(test.get_path("currencies.csv"), "currency,reference_value\nUSD,1\n").unwrap();
+        test.run_vireo("market publish-prices --currencies currencies.csv");
+
+        let rows = test.read_json("market prices", 0);
+        let prices =
+            rows.as_array().unwrap().iter().rev().take(COMMAND_COUNT).map(|row| &row["reference_price"]);
+        assert_eq!(Vec::from_iter(prices), [price; COMMAND_COUNT]);
+    }
+}
+
+#[test]
+fn submit_no_market_change_before_the_decision_nodes_have_its_update() {
+    let test = start_sandbox(0);
+    test.run_vireo("change propose --output change.json show-cover-prices");
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign change.json --key net/keys/operator-{index}.key --genesis net/genesis.json --yes"
+        ));
+    }
+    let names = test.network.get_endpoints().nodes.iter().map(|node| &node.name);
+    names.filter(|name| name.starts_with("decision")).for_each(|name| test.network.kill_node(name).unwrap());
+
+    test.run_with_status("change submit change.json --timeout 5", 1);
+
+    assert!(test.read_json("change list", 0)[0].is_null());
+}
+
+#[test]
+fn keep_a_staged_update_across_a_restart() {
+    let (directory, market) = (TestDirectory::new(), Market::try_from(create_market_spec()).unwrap());
+    let (mut file, mut staged) = (UpdatesFile::in_directory(directory.get_root()), market.clone());
+    let update = MarketUpdate {
+        salt: Default::default(),
+        changes: vec![MarketChange::SetCoverPrices { are_shown: true }],
+    };
+    staged.stage_update(update.clone());
+
+    file.save_market(&staged).unwrap();
+
+    assert_eq!(file.update_market(market).unwrap().history.staged_updates, [update]);
 }
 
 #[test]

@@ -17,6 +17,8 @@ use crate::{
 
 /// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 5,000 instruments.
 pub const MAX_UPDATE_BYTES: usize = 512 << 10;
+/// The number of competing changes, each signed by the operators, whose updates a market keeps.
+pub const MAX_STAGED_UPDATES: usize = 16;
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -129,6 +131,9 @@ pub struct MarketHistory {
     /// Why an update had no effect, by its index in `updates`.
     #[serde(skip)]
     pub void_updates: BTreeMap<u64, UpdateError>,
+    /// Updates that the operators have signed as the next one, and that apply once the ledger commits to them.
+    #[serde(skip)]
+    pub staged_updates: Vec<MarketUpdate>,
     #[serde(skip)]
     pub publication: Option<Arc<PricePublication>>,
     /// Without the instants that have passed.
@@ -369,15 +374,25 @@ impl Market {
         &updates[..fitting_updates.count().max(1).min(updates.len())]
     }
 
+    /// Keeps `update` until this market applies its next one. Above [`MAX_STAGED_UPDATES`], it drops the oldest.
+    pub fn stage_update(&mut self, update: MarketUpdate) {
+        let updates = &mut self.spec.history.staged_updates;
+        updates.retain(|staged| *staged != update);
+        updates.push(update);
+        updates.drain(..updates.len().saturating_sub(MAX_STAGED_UPDATES));
+    }
+
     /// Returns the next market. An update that does not apply to this market only advances the sequence, so that
     /// every node passes it in the same way and later updates still apply.
     pub fn apply_update(&self, committed: &CommittedUpdate) -> Self {
-        self.apply_changes(committed).unwrap_or_else(|error| {
+        let mut next = self.apply_changes(committed).unwrap_or_else(|error| {
             let mut spec = MarketSpec::clone(self);
             spec.history.void_updates.insert(self.get_update_count(), error);
             spec.history.updates.push(committed.clone());
             spec.try_into().expect("the history does not affect a market's validity")
-        })
+        });
+        next.spec.history.staged_updates.clear();
+        next
     }
 
     pub(crate) fn apply_changes(&self, committed: &CommittedUpdate) -> Result<Self, UpdateError> {

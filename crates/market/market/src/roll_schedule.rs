@@ -138,7 +138,8 @@ impl RollResolver {
     }
 
     /// Applies the due rolls and `updates` in ledger order. `updates` must continue `market`, and it stops at the first that
-    /// `configuration` does not commit to. No roll passes a missing update, which may change the calendar.
+    /// `configuration` does not commit to, unless the right one is staged.
+    /// No roll passes a missing update, which may change the calendar.
     pub fn advance_market(
         &mut self,
         market: &Market,
@@ -174,7 +175,9 @@ impl RollResolver {
                     Err(height) => return MarketProgress { missing_height: Some(height), ..progress },
                 }
             } else if let Some((digest, header)) = missing.first()
-                && let Some(update) = updates.next().filter(|update| update.compute_digest() == *digest)
+                && let Some(update) =
+                    (updates.next().into_iter().chain(current.history.staged_updates.iter().cloned()))
+                        .find(|update| update.compute_digest() == *digest)
             {
                 let committed = CommittedUpdate { ledger_time_ms: header.ledger_time_ms, update };
                 progress.market = Some(current.apply_update(&committed));

@@ -3,16 +3,16 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
-use vireo_crypto::{PublicKey, Secret};
+use vireo_crypto::{PublicKey, Secret, Signature};
 use vireo_market::{Market, MarketUpdate, RollResolver, list_market_commitments};
 use vireo_metrics::Report;
 use vireo_protocol::{
-    Configuration, Header,
+    ChangeAction, Configuration, Header, SignedChange,
     wire::{Channel, Envelope, Outbox},
 };
 use vireo_runtime::{Core, Effects, Input};
 
-use crate::{MarketMessage, MarketStore, header_reader::HeaderReader};
+use crate::{MarketMessage, MarketStore, header_reader::HeaderReader, messages::compute_reservation_digest};
 
 /// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
 const FIRST_FETCH_DELAY_MS: u64 = 50;
@@ -39,7 +39,7 @@ pub trait MarketCore: Core {
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Self::Completion>);
 }
 
-fn list_decision_nodes(configuration: &Configuration) -> impl Iterator<Item = PublicKey> {
+pub(crate) fn list_decision_nodes(configuration: &Configuration) -> impl Iterator<Item = PublicKey> {
     let venues = (0..).zip(&configuration.venues).filter(|(id, _)| configuration.is_venue_active(*id));
     venues.flat_map(|(_, venue)| venue.decision_nodes)
 }
@@ -51,6 +51,14 @@ pub fn list_market_holders(configuration: &Configuration, market: &Market) -> BT
         gateways.chain(configuration.issuers.iter().copied()).chain(list_decision_nodes(configuration));
     // A member's descriptor names its gateway, and the operators could overlook that this is a settlement node.
     holders.filter(|key| !configuration.settlement_nodes.contains(key)).collect()
+}
+
+/// The time of a publication that is being prepared from this node's latest one, which no earlier time may then replace unnoticed.
+#[derive(Clone, Copy, PartialEq)]
+struct Reservation {
+    publisher: PublicKey,
+    sender: PublicKey,
+    unix_ms: u64,
 }
 
 type Observer<C> = Box<dyn FnMut(&mut C, u64, &Arc<Market>)>;
@@ -75,6 +83,7 @@ pub struct MarketFollower<C> {
     observed_height: u64,
     /// When the next scheduled roll is expected to be due.
     next_roll_ms: Option<u64>,
+    reservation: Option<Reservation>,
 }
 
 impl<C: MarketCore> MarketFollower<C> {
@@ -101,6 +110,7 @@ impl<C: MarketCore> MarketFollower<C> {
             header_reader: HeaderReader::default(),
             observed_height: 0,
             next_roll_ms: None,
+            reservation: None,
         }
     }
 
@@ -120,17 +130,26 @@ impl<C: MarketCore> MarketFollower<C> {
     fn handle_message(&mut self, now_ms: u64, envelope: &Envelope, effects: &mut Effects<C::Completion>) {
         match envelope.decode() {
             Ok(MarketMessage::Fetch { first_index, published_unix_ms }) => {
-                self.answer_fetch(envelope.peer, first_index, published_unix_ms, &mut effects.outbox);
-                if self.market.price_publisher != Some(envelope.peer) {
-                    return;
-                }
+                return self.answer_fetch(envelope.peer, first_index, published_unix_ms, &mut effects.outbox);
+            }
+            Ok(MarketMessage::Stage { signed, update }) => {
+                return self.stage_update(envelope.peer, &signed, update, &mut effects.outbox);
+            }
+            Ok(MarketMessage::Reserve { unix_ms, signature }) => {
+                return self.reserve_time(envelope.peer, unix_ms, &signature, &mut effects.outbox);
             }
             Ok(MarketMessage::Updates { first_index, updates }) => {
                 self.apply_updates(now_ms, first_index, updates, effects)
             }
             Ok(MarketMessage::Publication(publication)) => {
+                let (unix_ms, published_unix_ms) =
+                    (self.get_reserved_unix_ms(), publication.published_unix_ms);
                 if let Some(market) = self.market.apply_publication(publication) {
                     self.replace_market(now_ms, Arc::new(market), effects);
+                }
+                if published_unix_ms < unix_ms {
+                    let refusal = MarketMessage::Reserved { unix_ms, is_granted: false, publication: None };
+                    return effects.outbox.send(envelope.peer, &refusal);
                 }
             }
             _ => return,
@@ -140,8 +159,60 @@ impl<C: MarketCore> MarketFollower<C> {
         effects.outbox.send(envelope.peer, &MarketMessage::Stored { sequence, published_unix_ms });
     }
 
+    fn get_reserved_unix_ms(&self) -> u64 {
+        let reservation =
+            self.reservation.filter(|reservation| Some(reservation.publisher) == self.market.price_publisher);
+        reservation.map_or(0, |reservation| reservation.unix_ms).max(self.market.get_published_unix_ms())
+    }
+
+    fn reserve_time(&mut self, sender: PublicKey, unix_ms: u64, signature: &Signature, outbox: &mut Outbox) {
+        let digest = compute_reservation_digest(&self.market, sender, unix_ms);
+        let Some(publisher) =
+            self.market.price_publisher.filter(|key| key.verify(&digest, signature).is_ok())
+        else {
+            return;
+        };
+        let reservation = Some(Reservation { publisher, sender, unix_ms });
+        if unix_ms > self.get_reserved_unix_ms() {
+            self.reservation = reservation;
+        }
+        let is_granted = self.reservation == reservation && unix_ms > self.market.get_published_unix_ms();
+        let publication = self.market.history.publication.clone().filter(|_| is_granted);
+        outbox.send(
+            sender,
+            &MarketMessage::Reserved { unix_ms: self.get_reserved_unix_ms(), is_granted, publication },
+        );
+    }
+
+    fn stage_update(
+        &mut self,
+        peer: PublicKey,
+        signed: &SignedChange,
+        update: MarketUpdate,
+        outbox: &mut Outbox,
+    ) {
+        let (configuration, digest) = (self.core.get_configuration(), update.compute_digest());
+        let is_final = list_market_commitments(configuration).any(|(committed, _)| committed == digest);
+        if !is_final && !self.market.history.staged_updates.contains(&update) {
+            if signed.change.action != (ChangeAction::ChangeMarket { digest })
+                || signed.change.number != configuration.get_change_count() + 1
+                || self.market.is_behind(configuration)
+                || configuration.check_signed_change(signed).is_err()
+            {
+                return;
+            }
+            let mut market = Market::clone(&self.market);
+            market.stage_update(update);
+            if let Err(error) = self.store.save_market(&market) {
+                return tracing::error!("cannot save a staged market update: {error:#}");
+            }
+            self.market = Arc::new(market);
+        }
+        outbox.send(peer, &MarketMessage::Staged { digest });
+    }
+
     fn answer_fetch(&self, peer: PublicKey, first_index: u64, published_unix_ms: u64, outbox: &mut Outbox) {
-        let may_read = || self.market.price_publisher == Some(peer) || self.is_holder(&peer);
+        let may_read = || self.is_holder(&peer);
         if first_index < self.market.get_update_count() && may_read() {
             outbox.send(peer, &MarketMessage::from_market(&self.market, first_index));
         }
@@ -304,6 +375,11 @@ impl<C: MarketCore> Core for MarketFollower<C> {
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
         self.core.advance(now_ms, effects);
+        if !self.market.history.staged_updates.is_empty()
+            && self.change_count != Some(self.core.get_configuration().get_change_count())
+        {
+            self.advance_market(now_ms, [], effects);
+        }
         self.advance_rolls(now_ms, effects);
         self.compare_with_ledger(now_ms, &mut effects.outbox);
         if self.next_fetch_ms.is_some_and(|fetch_ms| fetch_ms <= now_ms) {

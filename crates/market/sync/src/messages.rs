@@ -3,20 +3,37 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, PublicKey, Signature, hash};
 use vireo_market::{Market, MarketUpdate, PricePublication};
-use vireo_protocol::wire::{Channel, Message};
+use vireo_protocol::{
+    SignedChange,
+    wire::{Channel, Message},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MarketMessage {
     /// Asks for the updates from `first_index` on, and for a publication after `published_unix_ms`. Only a holder of
-    /// the market and the price publisher get an answer. The publisher's ends with [`Self::Stored`].
+    /// the market gets an answer.
     Fetch { first_index: u64, published_unix_ms: u64 },
     /// Consecutive updates, from anyone. The answer is [`Self::Stored`].
     Updates { first_index: u64, updates: Vec<MarketUpdate> },
     /// The number of updates that the sender has synced and applied, and the time of its publication.
     Stored { sequence: u64, published_unix_ms: u64 },
-    /// Signed reference data, from anyone. The answer is [`Self::Stored`].
+    /// Signed reference data, from anyone. The answer is [`Self::Stored`], or [`Self::Reserved`] if a later time is reserved.
     Publication(Arc<PricePublication>),
+    /// The update of a signed change that is about to be submitted, from anyone. The answer is [`Self::Staged`].
+    Stage { signed: Box<SignedChange>, update: MarketUpdate },
+    /// The sender has synced the update, and applies it once the ledger commits to it.
+    Staged { digest: Digest },
+    /// Asks the recipient to confirm no publication before `unix_ms`. The answer is [`Self::Reserved`].
+    Reserve { unix_ms: u64, signature: Signature },
+    /// The latest time that is reserved or published, whether it is reserved for the recipient, and the sender's publication.
+    Reserved { unix_ms: u64, is_granted: bool, publication: Option<Arc<PricePublication>> },
+}
+
+/// Returns what the price publisher signs to let the transport key `sender` reserve `unix_ms`.
+pub(crate) fn compute_reservation_digest(market: &Market, sender: PublicKey, unix_ms: u64) -> Digest {
+    hash("vireo/publication-reservation", &(market.asset_salt, sender, unix_ms))
 }
 
 impl Message for MarketMessage {

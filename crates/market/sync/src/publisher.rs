@@ -1,14 +1,17 @@
-//! Sends committed updates and price publications to the nodes that hold the market.
+//! Sends market updates and price publications to the nodes that hold the market.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep_until};
+use anyhow::Context;
+use tokio::time::{Instant, sleep, sleep_until};
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_market::Market;
-use vireo_protocol::{Configuration, limits::DECISION_QUORUM, wire::Outbox};
+use vireo_market::{Market, MarketUpdate, ReferenceData};
+use vireo_protocol::{Configuration, SignedChange, limits::DECISION_QUORUM, wire::Outbox};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
-use crate::{MarketMessage, list_market_holders};
+use crate::{
+    MarketMessage, list_market_holders, market::list_decision_nodes, messages::compute_reservation_digest,
+};
 
 /// A node refuses an update until it has read the digest from the ledger. The interval doubles with each send.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -16,6 +19,8 @@ const FIRST_RESEND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PUBLICATION_BYTES: usize = 1_000_000;
 /// How long an exchange waits for the nodes that are down, if enough others have answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A publication that met a concurrent one starts again after a random delay of up to this plus four times its duration.
+const BASE_BACKOFF: Duration = Duration::from_millis(500);
 
 /// How many holders of the market have answered. The others fetch from the decision nodes that have.
 #[derive(Clone, Copy, Debug)]
@@ -28,57 +33,137 @@ pub struct Delivery {
 pub struct Publisher<'a> {
     pub configuration: &'a Configuration,
     pub addresses: AddressBook,
-    /// The transport key. Only [`Self::fetch_publication`] needs it to be the price publisher's.
+    /// The transport key, which no other process may use.
     pub signing_key: SigningKey,
     pub timeout: Duration,
 }
 
+/// The decision nodes' answers to one step of a publication.
+#[derive(Default)]
+struct Votes {
+    accepted_count: usize,
+    /// The time that each node which refused has reserved.
+    reserved_times_ms: Vec<u64>,
+}
+
+impl Votes {
+    fn is_accepted(&self) -> bool {
+        self.accepted_count >= DECISION_QUORUM && self.accepted_count > self.reserved_times_ms.len()
+    }
+}
+
 impl Publisher<'_> {
+    /// Has decision nodes store `update` before the ledger gets `signed`, so that they need nothing from this process afterwards.
+    pub async fn stage_update(
+        &self,
+        market: &Market,
+        signed: &SignedChange,
+        update: &MarketUpdate,
+    ) -> anyhow::Result<()> {
+        let message = MarketMessage::Stage { signed: Box::new(signed.clone()), update: update.clone() };
+        let expected = MarketMessage::Staged { digest: update.compute_digest() };
+        self.exchange_messages(market, &message, |_, reply| reply == expected).await.map(drop)
+    }
+
     /// Sends the updates of `market` from `first_index` on.
     pub async fn send_updates(&self, market: &Market, first_index: u64) -> anyhow::Result<Delivery> {
         let expected = first_index + market.list_updates(first_index).len() as u64;
         let is_stored =
-            |reply| matches!(reply, MarketMessage::Stored { sequence, .. } if sequence >= expected);
+            |_, reply| matches!(reply, MarketMessage::Stored { sequence, .. } if sequence >= expected);
         self.exchange_messages(market, &MarketMessage::from_market(market, first_index), is_stored).await
     }
 
-    /// Sends the latest publication of `market`.
-    pub async fn send_publication(&self, market: &Market) -> anyhow::Result<Delivery> {
-        let Some(publication) = market.history.publication.clone() else {
-            anyhow::bail!("the market has no publication")
-        };
-        let byte_count = borsh::object_length(&publication)?;
-        anyhow::ensure!(
-            byte_count <= MAX_PUBLICATION_BYTES,
-            "the publication has {byte_count} bytes, expected at most {MAX_PUBLICATION_BYTES}"
-        );
-        let expected = publication.published_unix_ms;
-        let is_stored = |reply| matches!(reply, MarketMessage::Stored { published_unix_ms, .. } if published_unix_ms == expected);
-        self.exchange_messages(market, &MarketMessage::Publication(publication), is_stored).await
-    }
-
-    /// Returns `market` with the latest publication that any node has.
-    pub async fn fetch_publication(&self, market: Market) -> anyhow::Result<Market> {
-        let request =
-            MarketMessage::Fetch { first_index: u64::MAX, published_unix_ms: market.get_published_unix_ms() };
-        let mut latest = None;
-        let handle_reply = |reply| match reply {
-            MarketMessage::Publication(publication) => {
-                latest = latest.as_ref().unwrap_or(&market).apply_publication(publication).or(latest.take());
-                false
+    /// Publishes the latest reference data with the result of `load_changes`, and returns the market that has it.
+    ///
+    /// As in Paxos, it first reserves its time at a quorum, which returns its latest data and confirms no earlier publication from
+    /// then on. Each confirmed publication is therefore part of every later one.
+    pub async fn publish_prices(
+        &self,
+        mut market: Market,
+        publisher_key: &SigningKey,
+        start_unix_ms: u64,
+        mut load_changes: impl FnMut(&Market) -> anyhow::Result<ReferenceData>,
+    ) -> anyhow::Result<(Market, Delivery)> {
+        let (started_at, mut reserved_ms) = (Instant::now(), 0u64);
+        loop {
+            let attempted_at = Instant::now();
+            let next_ms = reserved_ms.max(market.get_published_unix_ms()).checked_add(1);
+            let next_ms =
+                next_ms.context("no publication can follow the latest; appoint another publisher")?;
+            let unix_ms = next_ms.max(start_unix_ms + started_at.elapsed().as_millis() as u64);
+            let digest = compute_reservation_digest(&market, self.signing_key.get_public_key(), unix_ms);
+            let request = MarketMessage::Reserve { unix_ms, signature: publisher_key.sign(&digest) };
+            let (mut votes, _) = self.collect_votes(&mut market, &request, unix_ms).await?;
+            if votes.is_accepted() && market.get_published_unix_ms() < unix_ms {
+                let publication =
+                    Arc::new(market.sign_publication(load_changes(&market)?, unix_ms, publisher_key));
+                let byte_count = borsh::object_length(&publication)?;
+                anyhow::ensure!(
+                    byte_count <= MAX_PUBLICATION_BYTES,
+                    "the publication has {byte_count} bytes, expected at most {MAX_PUBLICATION_BYTES}"
+                );
+                let message = MarketMessage::Publication(publication.clone());
+                let delivery;
+                (votes, delivery) = self.collect_votes(&mut market, &message, unix_ms).await?;
+                if votes.is_accepted() {
+                    return Ok((market.apply_publication(publication).unwrap_or(market), delivery));
+                }
             }
-            reply => matches!(reply, MarketMessage::Stored { .. }),
-        };
-        self.exchange_messages(&market, &request, handle_reply).await?;
-        Ok(latest.unwrap_or(market))
+            anyhow::ensure!(
+                started_at.elapsed() < self.timeout,
+                "the publication is not confirmed, because concurrent ones kept overtaking it"
+            );
+            // Two faulty nodes must not be able to push the time forward.
+            votes.reserved_times_ms.sort_unstable();
+            reserved_ms = votes.reserved_times_ms.into_iter().nth_back(2).unwrap_or(unix_ms);
+            sleep((BASE_BACKOFF + 4 * attempted_at.elapsed()).mul_f64(rand::random())).await;
+        }
     }
 
-    /// Repeats `message` to each holder until `handle_reply` returns true for one of its replies.
+    /// Sends one step of the publication at `unix_ms`, and applies to `market` each later publication in the answers.
+    async fn collect_votes(
+        &self,
+        market: &mut Market,
+        message: &MarketMessage,
+        unix_ms: u64,
+    ) -> anyhow::Result<(Votes, Delivery)> {
+        let (mut votes, mut latest) = (Votes::default(), None);
+        let handle_reply = |is_decision_node, reply| {
+            let (reserved_ms, is_granted) = match reply {
+                MarketMessage::Stored { published_unix_ms, .. } => (published_unix_ms, true),
+                MarketMessage::Reserved { unix_ms, is_granted, publication } => {
+                    let next = publication.and_then(|publication| {
+                        latest.as_ref().unwrap_or(&*market).apply_publication(publication)
+                    });
+                    latest = next.or(latest.take());
+                    (unix_ms, is_granted)
+                }
+                _ => return false,
+            };
+            if is_decision_node && is_granted && reserved_ms == unix_ms {
+                votes.accepted_count += 1;
+            } else if is_decision_node && reserved_ms >= unix_ms {
+                votes.reserved_times_ms.push(reserved_ms);
+            }
+            reserved_ms >= unix_ms
+        };
+        let delivery = self
+            .exchange_messages(market, message, handle_reply)
+            .await
+            .context("the publication is not confirmed")?;
+        if let Some(latest) = latest {
+            *market = latest;
+        }
+        Ok((votes, delivery))
+    }
+
+    /// Repeats `message` to each holder until `handle_reply` returns true for one of its replies. Its first argument is
+    /// whether a decision node has sent the reply. Only those get an update that is not final, and a quorum of them suffices.
     async fn exchange_messages(
         &self,
         market: &Market,
         message: &MarketMessage,
-        mut handle_reply: impl FnMut(MarketMessage) -> bool,
+        mut handle_reply: impl FnMut(bool, MarketMessage) -> bool,
     ) -> anyhow::Result<Delivery> {
         let config = EndpointConfig {
             addresses: self.addresses.clone(),
@@ -87,13 +172,17 @@ impl Publisher<'_> {
         let (endpoint, mut events) = Endpoint::start(config).await?;
         endpoint.add_changed_peers(self.configuration);
         market.history.gateway_addresses.iter().for_each(|(key, address)| endpoint.add_peer(*key, address));
-        let mut unconfirmed_keys: BTreeSet<PublicKey> = list_market_holders(self.configuration, market);
+        let decision_nodes: BTreeSet<PublicKey> = list_decision_nodes(self.configuration).collect();
+        let (mut unconfirmed_keys, straggler_timeout) = match message {
+            MarketMessage::Stage { .. } => (decision_nodes.clone(), Duration::ZERO),
+            _ => (list_market_holders(self.configuration, market), STRAGGLER_TIMEOUT),
+        };
         let (holder_count, started_at) = (unconfirmed_keys.len(), Instant::now());
         let (mut decision_node_count, mut resend_at, mut resend_interval) =
             (0, started_at, FIRST_RESEND_INTERVAL);
         while !unconfirmed_keys.is_empty() {
             let timeout =
-                if decision_node_count >= DECISION_QUORUM { STRAGGLER_TIMEOUT } else { self.timeout };
+                if decision_node_count >= DECISION_QUORUM { straggler_timeout } else { self.timeout };
             tokio::select! {
                 () = sleep_until(started_at + timeout) => break,
                 () = sleep_until(resend_at) => {
@@ -105,10 +194,10 @@ impl Publisher<'_> {
                 }
                 Some(event) = events.recv() => {
                     if let TransportEvent::Message(envelope) = event
-                        && envelope.decode().is_ok_and(&mut handle_reply)
+                        && envelope.decode().is_ok_and(|reply| handle_reply(decision_nodes.contains(&envelope.peer), reply))
                         && unconfirmed_keys.remove(&envelope.peer)
                     {
-                        decision_node_count += usize::from(self.configuration.find_slot(&envelope.peer).is_some());
+                        decision_node_count += usize::from(decision_nodes.contains(&envelope.peer));
                     }
                 }
             }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_market::{CommittedUpdate, Market, PricePublication, ScheduledRoll};
+use vireo_market::{CommittedUpdate, Market, MarketUpdate, PricePublication, ScheduledRoll};
 use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
 
 const UPDATES_FILE: &str = "market-updates.json";
@@ -26,6 +26,8 @@ struct Content {
     scheduled_rolls: Vec<ScheduledRoll>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     publication: Option<Arc<PricePublication>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    staged_updates: Vec<MarketUpdate>,
 }
 
 /// The updates and scheduled rolls since the start of the network, and the latest price publication. A market file itself is never written again.
@@ -53,13 +55,14 @@ impl UpdatesFile {
         if !self.0.exists() {
             return Ok(market);
         }
-        let (Content { updates, scheduled_rolls, publication, .. }, path) =
+        let (Content { updates, scheduled_rolls, publication, staged_updates, .. }, path) =
             (read_secret_json(&self.0)?, self.0.display());
         ensure!(
             updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
             "{path} holds the updates of another market"
         );
-        let market = market.replay_history(&updates, &scheduled_rolls);
+        let mut market = market.replay_history(&updates, &scheduled_rolls);
+        staged_updates.into_iter().for_each(|update| market.stage_update(update));
         Ok(publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market))
     }
 }
@@ -71,6 +74,7 @@ impl MarketStore for UpdatesFile {
             updates: market.history.updates.clone(),
             scheduled_rolls: market.history.scheduled_rolls.clone(),
             publication: market.history.publication.clone(),
+            staged_updates: market.history.staged_updates.clone(),
         };
         Ok(write_secret_json(&self.0, &content)?)
     }

@@ -195,6 +195,8 @@ pub enum IssuerReply {
     /// The answer to a dry run: the number of deposits that the issuer does not know yet.
     Checked {
         new_count: u64,
+        /// The present supply of each of their assets, and what they add to it.
+        supplies: Vec<(Asset, u128, u128)>,
     },
 }
 

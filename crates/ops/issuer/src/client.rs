@@ -139,12 +139,22 @@ impl IssuerClient {
         self.call_until_final(IssuerCall::Deposit { deposits, is_dry_run: false }).await
     }
 
-    /// Fails as [`Self::submit_deposits`] would, or returns the number of `deposits` that are new.
-    pub async fn check_deposits(&self, deposits: Vec<NewDeposit>) -> Result<u64, IssuerClientError> {
-        match self.call(IssuerCall::Deposit { deposits, is_dry_run: true }).await? {
-            IssuerReply::Checked { new_count } => Ok(new_count),
-            _ => Err(IssuerClientError::UnexpectedReply),
+    /// Fails as consecutive calls of [`Self::submit_deposits`] would, or returns the number of `deposits` that are new.
+    pub async fn check_deposits(&self, deposits: &[NewDeposit]) -> Result<u64, IssuerClientError> {
+        let (mut total_count, mut totals) = (0, BTreeMap::<_, u128>::new());
+        for chunk in deposits.chunks(crate::api::MAX_DEPOSITS_PER_CALL) {
+            let reply = self.call(IssuerCall::Deposit { deposits: chunk.to_vec(), is_dry_run: true }).await?;
+            let IssuerReply::Checked { new_count, supplies } = reply else {
+                return Err(IssuerClientError::UnexpectedReply);
+            };
+            total_count += new_count;
+            for (asset, supply, amount) in supplies {
+                let total = totals.entry(asset.clone()).or_default();
+                *total += amount;
+                crate::requests::check_supply_limit(asset, supply + *total)?;
+            }
         }
+        Ok(total_count)
     }
 
     /// Returns the height at which the decision is final. The member sees `reference`.

@@ -124,7 +124,8 @@ impl IssuerCore {
         }
         let new_operations = self.get_admission().select_new(&operations)?;
         self.get_admission().check_supply(&new_operations)?;
-        Ok(Some(IssuerReply::Checked { new_count: new_operations.len() as u64 }))
+        let supplies = self.get_admission().list_supplies(&new_operations);
+        Ok(Some(IssuerReply::Checked { new_count: new_operations.len() as u64, supplies }))
     }
 
     /// Accepts all of `operations` or none. The reply follows once the ledger has applied them.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::PublicKey;
-use vireo_market::MAX_AMOUNT;
+use vireo_market::{Asset, MAX_AMOUNT};
 use vireo_protocol::{AssetId, Nullifier, wire::Outbox};
 use vireo_prover::Remittance;
 
@@ -38,6 +38,10 @@ fn find_height(book: &Book, operation: &Operation) -> Result<Option<u64>, Issuer
         Some(_) => Err(operation.create_conflict_error()),
         None => Err(IssuerError::UnknownTerms(operation.get_id().to_owned())),
     }
+}
+
+pub(crate) fn check_supply_limit(asset: Asset, supply: u128) -> Result<u128, IssuerError> {
+    if supply > MAX_AMOUNT.into() { Err(IssuerError::SupplyExceeded(asset)) } else { Ok(supply) }
 }
 
 /// The state against which a call's operations are checked.
@@ -84,21 +88,24 @@ impl Admission<'_> {
         self.book.get_opened_outstanding(asset) + self.pending.get_total(asset)
     }
 
+    /// Returns the present supply of each asset of `new_operations`, and what they add to it.
+    pub fn list_supplies(&self, new_operations: &[Arc<Operation>]) -> Vec<(Asset, u128, u128)> {
+        let mut totals = BTreeMap::<_, u128>::new();
+        for (asset, total) in new_operations.iter().flat_map(|operation| &operation.totals) {
+            *totals.entry(asset).or_default() += u128::from(*total);
+        }
+        let get_asset =
+            |id| self.signer.market.get_asset(id).expect("the operation's assets are listed").clone();
+        totals.into_iter().map(|(id, total)| (get_asset(id), self.get_supply(id), total)).collect()
+    }
+
     /// Returns the largest supply that any asset of `new_operations` reaches with them, or fails above the limit.
     ///
     /// The ledger sees only commitments, so only the issuer can enforce that limit.
     pub fn check_supply(&self, new_operations: &[Arc<Operation>]) -> Result<u128, IssuerError> {
-        let mut supplies = BTreeMap::new();
-        for (asset, total) in new_operations.iter().flat_map(|operation| &operation.totals) {
-            *supplies.entry(asset).or_insert_with(|| self.get_supply(asset)) += u128::from(*total);
-        }
-        match supplies.into_iter().max_by_key(|(_, supply)| *supply) {
-            Some((asset, supply)) if supply > MAX_AMOUNT.into() => {
-                let asset = self.signer.market.get_asset(asset).expect("the operation's assets are listed");
-                Err(IssuerError::SupplyExceeded(asset.clone()))
-            }
-            largest => Ok(largest.map_or(0, |(_, supply)| supply)),
-        }
+        self.list_supplies(new_operations).into_iter().try_fold(0, |largest, (asset, supply, total)| {
+            Ok(check_supply_limit(asset, supply + total)?.max(largest))
+        })
     }
 }
 

@@ -273,7 +273,7 @@ fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market()
         ask_node(&mut fixture, "operator-0", &forged),
         [MarketMessage::Stored { sequence: 0, published_unix_ms: 0 }]
     );
-    // Trading goes on while no node has the plaintext.
+    // FX trading goes on while no node has the plaintext.
     settle_order(&mut fixture, &create_fx_order("a"), DEALERS[1]);
 
     assert_eq!(
@@ -283,6 +283,39 @@ fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market()
     let fetch = MarketMessage::Fetch { first_index: 0, published_unix_ms: 0 };
     assert_eq!(ask_node(&mut fixture, "gateway-client-1", &fetch), [message]);
     assert_eq!(ask_node(&mut fixture, "challenger", &fetch), []);
+}
+
+#[test]
+fn trade_a_bond_after_a_change_whose_submitter_stopped_before_it_was_final() {
+    let mut fixture = Fixture::new_funded(5);
+    let [update, forged_update] = [DEALERS[1], DEALERS[0]].map(|dealer| MarketUpdate {
+        salt: hash("test", &0u8),
+        changes: vec![MarketChange::SuspendMember(parse_member(dealer))],
+    });
+    let digest = update.compute_digest();
+    let signed = Box::new(fixture.network.sign_change(ChangeAction::ChangeMarket { digest }, Vec::new()));
+    let mut unsigned = signed.clone();
+    unsigned.signatures.truncate(1);
+    for (signed, update) in [(signed.clone(), forged_update), (unsigned, update.clone())] {
+        assert_eq!(ask_node(&mut fixture, "operator-0", &MarketMessage::Stage { signed, update }), []);
+    }
+    let message = MarketMessage::Stage { signed: signed.clone(), update };
+    assert_eq!(ask_node(&mut fixture, "operator-0", &message), [MarketMessage::Staged { digest }]);
+
+    fixture.committee.submit(&Submission::Change(signed));
+    fixture.run_until(|fixture| fixture.network.configuration.get_change_count() == 1);
+
+    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[0]);
+}
+
+#[test]
+#[should_panic(expected = "no bond trades while the update is withheld")]
+fn trade_a_bond_while_a_modified_submitter_withholds_an_update() {
+    let mut fixture = Fixture::new_funded(5);
+    commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(20_000);
+    assert_eq!(fixture.count_trades(), 1, "no bond trades while the update is withheld");
 }
 
 #[test]

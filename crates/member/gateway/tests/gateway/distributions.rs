@@ -750,3 +750,55 @@ fn refuse_to_repeat_a_decision_with_another_reference() {
         Err(IssuerError::AlreadyDecided(_))
     ));
 }
+
+#[test]
+#[should_panic(expected = "the coupon omits a part of the holding")]
+fn pay_the_coupon_on_more_notes_than_one_attestation_covers() {
+    let mut fixture = create_fixture(1);
+    (0..9).for_each(|_| fixture.deposit_notes(DEALERS[0], BOND_ID, &[MILLION; 4_000]));
+    fixture.run_for(5_000);
+    assert_eq!(fixture.get_balance(DEALERS[0], BOND_ID).iter().sum::<u64>(), 36_010 * MILLION);
+    roll_date(&mut fixture, COUPON_DATE);
+    announce_coupon(&mut fixture);
+
+    let cash = read_cash(&mut fixture)[1];
+    assert!(cash > 0);
+    assert_eq!(cash, 36_010 * COUPON_PER_MILLION, "the coupon omits a part of the holding");
+}
+
+/// Returns a funded network under rules 1, with the change that adopts rules 2.
+fn create_fixture_under_rules_1() -> (Fixture, ChangeAction) {
+    let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
+    let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
+    let adoption = ChangeAction::AdoptRules(Rules { version: 2, ..spec.get_rules() });
+    let mut fixture = Fixture::from_genesis(1, spec, false).fund_members();
+    fixture.run_for(12_000);
+    (fixture, adoption)
+}
+
+#[test]
+#[should_panic(expected = "no date roll of this network has recorded the holders")]
+fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2() {
+    let (mut fixture, adoption) = create_fixture_under_rules_1();
+    commit_change(&mut fixture, adoption, &[]);
+    roll_date(&mut fixture, COUPON_DATE);
+    let distribution =
+        Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
+    call_issuer(&mut fixture, IssuerCall::Announce(distribution)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "UnknownWithdrawal")]
+fn reject_a_withdrawal_that_was_signed_under_rules_1() {
+    let (mut fixture, adoption) = create_fixture_under_rules_1();
+    pay_bonds(&mut fixture, "W1", PaymentAction::Withdraw { amount: MILLION });
+    commit_change(&mut fixture, adoption, &[]);
+    let call =
+        IssuerCall::ListMovements { first_index: 0, max_count: 1, filter: MovementFilter::Withdrawals(None) };
+    let Ok(IssuerReply::Movements(movements)) = call_issuer(&mut fixture, call) else {
+        panic!("expected movements")
+    };
+    let (withdrawal, reference) = (movements[0].nullifier, String::new());
+    call_issuer(&mut fixture, IssuerCall::DecideWithdrawal { withdrawal, is_approved: false, reference })
+        .unwrap();
+}

@@ -3,7 +3,7 @@
 use vireo_crypto::PublicKey;
 use vireo_issuer::{IssuerCore, api::*};
 use vireo_mock_settlement::MemoryCommittee;
-use vireo_protocol::{Event, Parameters, wire::Envelope};
+use vireo_protocol::{Event, GenesisSpec, Parameters, wire::Envelope};
 use vireo_prover::testing::*;
 use vireo_runtime::simulation::Simulation;
 
@@ -33,20 +33,25 @@ pub struct Fixture {
     pub simulation: Simulation,
     pub committee: MemoryCommittee,
     pub network: TestNetwork,
+    /// The name of the issuer that is started and called.
+    pub issuer_name: &'static str,
     request_count: u64,
 }
 
 impl Fixture {
     /// Starts only the committee.
     pub fn without_issuer(seed: u64) -> Self {
-        let spec = create_genesis_spec(Parameters::default());
+        Self::from_genesis(seed, create_genesis_spec(Parameters::default()))
+    }
+
+    pub fn from_genesis(seed: u64, spec: GenesisSpec) -> Self {
         let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
         let mut simulation = Simulation::new(seed);
         for key in network.configuration.settlement_nodes {
             let committee = committee.clone();
             simulation.add_node(key, move |_| committee.create_node());
         }
-        Self { simulation, committee, network, request_count: 0 }
+        Self { simulation, committee, network, issuer_name: "issuer", request_count: 0 }
     }
 
     pub fn new(seed: u64) -> Self {
@@ -58,9 +63,10 @@ impl Fixture {
     /// Returns once an issuer with the log `entries` has caught up.
     pub fn start_issuer(&mut self, entries: Vec<Vec<u8>>) {
         let (configuration, market) = (self.network.configuration.clone(), self.network.market.clone());
-        self.simulation.add_node(get_issuer(), move |startup| {
+        let name = self.issuer_name;
+        self.simulation.add_node(derive_test_key(name), move |startup| {
             let (secret, entries) =
-                (derive_test_secret("issuer"), entries.iter().cloned().chain(startup.entries));
+                (derive_test_secret(name), entries.iter().cloned().chain(startup.entries));
             IssuerCore::new(
                 &secret,
                 configuration.clone(),
@@ -82,7 +88,8 @@ impl Fixture {
     pub fn start_call(&mut self, call: IssuerCall) -> u64 {
         self.request_count += 1;
         let request = IssuerRequest { request_id: self.request_count, call };
-        self.simulation.send_message(get_operator(), Envelope::new(get_issuer(), &request));
+        self.simulation
+            .send_message(get_operator(), Envelope::new(derive_test_key(self.issuer_name), &request));
         self.request_count
     }
 
