@@ -199,11 +199,12 @@ fn open_the_network_of_47127f6_and_continue_trading() {
         ["challenged", "new", "pending", "proven"].map(|id| json!(["trade", id, "settled"]))
     );
     let mut later_events = list_events(&test, "start");
-    // The stored blocks are backdated, so these show that both claims and the challenge were open.
+    // The first blocks after the start, which can hold the evidence, may still have the stored time.
+    assert!(later_events.iter().any(|event| event["status"] == "defended"), "{later_events:?}");
+    // The stored blocks are backdated, so these show that both claims were open.
     later_events.retain(|event| event["type"] == "trade" && event["time"].as_str() > Some("2025-01-02"));
     let count_events = |status| later_events.iter().filter(|event| event["status"] == status).count();
     assert_eq!(count_events("settled"), 3, "{later_events:?}");
-    assert!(count_events("defended") > 0, "{later_events:?}");
     test.run_vireo("trade disclose --order pending --output pending.json");
     test.run_vireo(&format!("trade verify pending.json {GENESIS} --market net/market.json"));
 }

@@ -120,7 +120,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
     assert_eq!((&line["accrued"], &line["settlement_date"]), (&"7600.00".into(), &"2027-02-01".into()));
     assert!(String::from_utf8_lossy(&test.run_with_status(ORDER, 1).stdout).contains("suspended"));
     test.apply_change("reinstate-member NEW-CLIENT");
-    test.run_vireo(&ORDER.replace(" --no-wait", " --dry-run"));
+    test.run_vireo(&ORDER.replace(" --no-wait", " --dry-run --limit 1"));
     assert_eq!(get_rest_body(&front_end.rest_url, "/v1/status", &token)["is_suspended"], false);
 
     // A trade from before the roll keeps its date and its price.
