@@ -1,11 +1,12 @@
 //! The typed asynchronous client of one gateway.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::sync::{mpsc, oneshot};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::{InstrumentId, Market, MemberId};
@@ -42,6 +43,8 @@ impl ClientConfig {
     }
 }
 
+/// A member and one of its order ids.
+type OrderKey = (MemberId, String);
 /// The submitted orders that have no final status yet, while an [`EventStream`] exists.
 type OpenOrders = Option<HashMap<(MemberId, String), NewOrder>>;
 
@@ -364,11 +367,30 @@ impl GatewayClient {
 
     async fn forward_events(&self, with_receipts: bool, sender: &ItemSender) -> Result<(), ApiError> {
         let (mut cursor, mut certificates) = (None, BTreeMap::new());
-        let mut replies = ForwardedReplies::default();
+        let (mut replies, mut resubmissions) = (ForwardedReplies::default(), Resubmissions::default());
         loop {
             let poll =
                 EventPoll { cursor, with_receipts, cached_heights: certificates.keys().copied().collect() };
-            let batch = match self.poll_events(poll).await {
+            let mut pending_batch = std::pin::pin!(self.poll_events(poll));
+            let mut has_later_reply = false;
+            let result = loop {
+                tokio::select! {
+                    biased;
+                    Some((key, report)) = resubmissions.calls.next() => {
+                        has_later_reply = true;
+                        // Once an order has had an event, its later statuses arrive as events too.
+                        if let Ok(OrderReport { status, receipt }) = report
+                            && resubmissions.unreported_keys.remove(&key)
+                        {
+                            replies.0.insert(key.clone(), rank_status(&status));
+                            let event = MemberEvent { member: key.0, kind: EventKind::Order(status), receipt };
+                            self.forward_event(event, sender).await;
+                        }
+                    }
+                    result = &mut pending_batch => break result,
+                }
+            };
+            let batch = match result {
                 Err(ApiError { code: ErrorCode::Timeout, .. }) => continue,
                 batch => batch?,
             };
@@ -376,16 +398,21 @@ impl GatewayClient {
             let is_reset = batch.is_reset;
             if is_reset {
                 drop(sender.send(Ok(StreamItem::Reset)).await);
-            } else if batch.is_empty() {
+            } else if batch.is_empty() && !has_later_reply {
                 replies = ForwardedReplies::default();
             }
             for event in batch.unpack_events(&mut certificates) {
+                if let EventKind::Order(status) = &event.kind
+                    && !resubmissions.unreported_keys.is_empty()
+                {
+                    resubmissions.unreported_keys.remove(&(event.member.clone(), status.order_id.clone()));
+                }
                 if !replies.is_superseded(&event) {
                     self.forward_event(event, sender).await;
                 }
             }
             if is_reset {
-                self.resubmit_open_orders(&mut replies, sender).await;
+                resubmissions = self.resubmit_open_orders();
             }
         }
     }
@@ -402,30 +429,31 @@ impl GatewayClient {
     }
 
     /// Submits each open order again, which also restores it at a gateway that has lost its disk.
-    async fn resubmit_open_orders(&self, replies: &mut ForwardedReplies, sender: &ItemSender) {
+    fn resubmit_open_orders(&self) -> Resubmissions {
         let open_orders = self.lock_open_orders().clone().unwrap_or_default();
-        let mut tasks = tokio::task::JoinSet::new();
-        for ((member, _), order) in open_orders {
+        let (calls, unreported_keys) = (FuturesUnordered::new(), open_orders.keys().cloned().collect());
+        for (key, order) in open_orders {
             let client = self.clone();
-            tasks.spawn(async move {
+            calls.push(FutureExt::boxed(async move {
                 loop {
-                    match client.send_order(member.clone(), order.clone()).await {
+                    match client.send_order(key.0.clone(), order.clone()).await {
                         Err(ApiError { retry_after_ms: Some(delay_ms), .. }) => {
                             tokio::time::sleep(Duration::from_millis(delay_ms.into())).await;
                         }
-                        report => return (member, report),
+                        report => return (key, report),
                     }
                 }
-            });
+            }));
         }
-        while let Some(result) = tasks.join_next().await {
-            if let Ok((member, Ok(OrderReport { status, receipt }))) = result {
-                replies.0.insert((member.clone(), status.order_id.clone()), rank_status(&status));
-                self.forward_event(MemberEvent { member, kind: EventKind::Order(status), receipt }, sender)
-                    .await;
-            }
-        }
+        Resubmissions { calls, unreported_keys }
     }
+}
+
+/// The resubmissions since the last reset. They run beside the polls, since a gateway may refuse one for seconds.
+#[derive(Default)]
+struct Resubmissions {
+    calls: FuturesUnordered<BoxFuture<'static, (OrderKey, Result<OrderReport, ApiError>)>>,
+    unreported_keys: HashSet<OrderKey>,
 }
 
 /// The rank of each resubmitted order's reply, until the gateway's events have caught up with it.

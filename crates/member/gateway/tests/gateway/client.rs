@@ -176,3 +176,27 @@ async fn stop_repeating_a_setting_once_a_newer_one_is_confirmed() {
 
     assert_eq!([older_result, newer_result], [Ok(controls.clone()), Ok(controls)]);
 }
+
+#[tokio::test]
+async fn deliver_events_while_a_resubmission_has_no_reply() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(false);
+    let is_poll = |call: &Call| matches!(call, Call::PollEvents(_));
+    let reply = Reply::Order(OrderReport { status: create_status(OrderState::Open), receipt: None });
+    let (report, ()) = tokio::join!(
+        client.submit_order(parse_member(CLIENT), create_order("a", MILLION, Mode::Proven)),
+        gateway.answer_call(|call| matches!(call, Call::SubmitOrder { .. }), Ok(reply))
+    );
+    report.unwrap();
+    let batch = EventBatch::new(EventCursor { epoch: 2, sequence: 0 }, true);
+    gateway.answer_call(is_poll, Ok(Reply::Events(batch))).await;
+    assert_eq!(stream.receive_item().await, Ok(StreamItem::Reset));
+
+    let status = OrderStatus::new("b".to_owned(), Nullifier([2; 32]), OrderState::Open);
+    let event = MemberEvent { member: parse_member(CLIENT), kind: EventKind::Order(status), receipt: None };
+    let mut batch = EventBatch::new(EventCursor { epoch: 2, sequence: 1 }, false);
+    batch.push_event(&event, &EventPoll { cursor: None, with_receipts: false, cached_heights: Vec::new() });
+    let answer = gateway.answer_call(is_poll, Ok(Reply::Events(batch)));
+    tokio::time::timeout(Duration::from_secs(60), answer).await.expect("the client has stopped polling");
+    assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(event)));
+}
