@@ -221,6 +221,7 @@
       <component name="Parties" required="N"/>
       <field name="Side" required="N"/>
       <field name="OrderQty" required="N"/>
+      <field name="Currency" required="N"/>
       <field name="SettlDate" required="N"/>
     </message>
     <message name="QuoteRequestReject" msgtype="AG" msgcat="app">

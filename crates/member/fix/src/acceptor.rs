@@ -14,7 +14,7 @@ use vireo_protocol::{CertifiedHeader, NetworkId};
 
 use crate::{
     ACCEPTOR_COMP_ID, Action, ConnectionId, Effects, Time,
-    codec::{Body, Header, Message, MessageType, find_frame_length, tag},
+    codec::{Body, Header, Message, MessageType, find_frame_length, find_garbled_length, tag},
     context::Context,
     instruments::Instruments,
     member::{Member, RETRY_DELAY_MS},
@@ -79,6 +79,10 @@ pub struct Acceptor {
     /// The members that have had an input since the last [`Acceptor::advance`].
     changed_members: BTreeSet<usize>,
     events: EventReader,
+    /// Whether the core has answered a call, which it does only once it has caught up.
+    has_reply: bool,
+    /// The effects of the log entries that have filled up since the last [`Acceptor::advance`].
+    early_effects: Effects,
 }
 
 impl Acceptor {
@@ -108,6 +112,8 @@ impl Acceptor {
             network_id,
             instruments: Instruments::new(&market),
             market,
+            is_catching_up: false,
+            is_reconnection_period: false,
             log,
             calls: BTreeMap::new(),
             last_call_id: 0,
@@ -134,6 +140,8 @@ impl Acceptor {
             timers,
             changed_members,
             events,
+            has_reply: false,
+            early_effects: Effects::default(),
         })
     }
 
@@ -149,7 +157,21 @@ impl Acceptor {
         (self.context.market, self.credentials) = (market, credentials);
     }
 
+    /// While the gateway catches up, terms that its market does not allow are refused only provisionally.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.context.is_catching_up = is_catching_up && !self.has_reply;
+    }
+
+    /// During this period after a start, a dealer that logs on gets the requests that have arrived since the start.
+    pub fn set_reconnection_period(&mut self, is_reconnection_period: bool) {
+        self.context.is_reconnection_period = is_reconnection_period;
+    }
+
     pub fn handle_input(&mut self, time: Time, input: Input) {
+        if self.context.log.is_entry_full() {
+            self.early_effects = self.advance(time);
+        }
+        self.has_reply |= matches!(input, Input::Reply(_, Ok(_)));
         self.context.time = time;
         match input {
             Input::Connected(id) => {
@@ -198,7 +220,8 @@ impl Acceptor {
         self.poll_events();
 
         let Context { log, immediate_actions, synced_actions, writes, .. } = &mut self.context;
-        let mut effects = Effects { actions: std::mem::take(immediate_actions), log_commands: Vec::new() };
+        let mut effects = std::mem::take(&mut self.early_effects);
+        effects.actions.append(immediate_actions);
         let writes = std::mem::take(writes).into_iter().map(|(id, bytes)| Action::Write(id, bytes));
         log.flush_entry(writes.chain(synced_actions.drain(..)).collect(), &mut effects.log_commands);
         if let Some(first_generation) = log.start_generation() {
@@ -265,6 +288,10 @@ impl Acceptor {
             let frame = match (find_frame_length(rest), member_index) {
                 (Ok(Some(length)), _) => rest.split_off(..length).expect("the frame is complete"),
                 (Ok(None), _) => break,
+                (Err(_), Some(_)) if let Some(length) = find_garbled_length(rest) => {
+                    rest = &rest[length..];
+                    continue;
+                }
                 (Err(error), Some(index)) => {
                     return self.members[index].session.log_out(&mut self.context, &error.to_string());
                 }
@@ -334,8 +361,14 @@ impl Acceptor {
             return;
         }
         if events.active_members.is_empty() {
-            events.cursor = EventCursor::END;
+            if !self.context.is_reconnection_period {
+                events.cursor = EventCursor::END;
+            }
             return;
+        }
+        if self.context.is_reconnection_period && !self.has_reply {
+            // A cursor of another epoch starts at the oldest retained event.
+            events.cursor.sequence = 0;
         }
         let (call_id, cached_heights) =
             (self.context.allocate_call_id(), events.certificates.keys().copied().collect());

@@ -8,7 +8,10 @@ use vireo_market::{Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
-use crate::{codec::UtcTimestamp, instruments::Instruments, reports::Subject, storage::LogWriter};
+use crate::{
+    codec::UtcTimestamp, instruments::Instruments, reports::Subject, storage::LogWriter,
+    terms::OrderRejectReason,
+};
 
 /// The driver never reuses one.
 pub type ConnectionId = u64;
@@ -53,17 +56,26 @@ pub(crate) enum Purpose {
         request_id: Option<String>,
         subject: Subject,
     },
+    /// Looks for the original of an order that is invalid today. Without one, `rejection` is sent.
+    Original {
+        order_id: String,
+        subject: Subject,
+        rejection: (OrderRejectReason, String),
+    },
     Quote {
         request_id: Digest,
         quote_id: String,
+        is_copy: bool,
     },
     Decline,
     Prices {
         request_id: String,
     },
     Trades {
-        first_sequence: Option<u64>,
+        first_sequence: u64,
     },
+    /// A step of the search for the first event of a new session.
+    SessionStart,
 }
 
 pub(crate) struct Context {
@@ -72,6 +84,10 @@ pub(crate) struct Context {
     pub started_ms: Option<u64>,
     pub network_id: NetworkId,
     pub market: Arc<Market>,
+    /// Whether `market` may lack updates from before the gateway started.
+    pub is_catching_up: bool,
+    /// Whether the gateway has just started, so that requests wait for their dealers to log on.
+    pub is_reconnection_period: bool,
     pub instruments: Instruments,
     pub log: LogWriter,
     /// The unanswered calls, each with the index of its member.

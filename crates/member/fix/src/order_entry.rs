@@ -132,7 +132,7 @@ fn is_stale(context: &Context, message: &Message) -> Result<bool, FieldError> {
     let earlier_times =
         [message.find_timestamp(tag::ORIG_SENDING_TIME)?, message.find_timestamp(tag::TRANSACT_TIME)?];
     let first_time = earlier_times.into_iter().flatten().fold(sending_time, Ord::min);
-    let is_copy = message.get_flag(tag::POSS_DUP_FLAG)? || message.get_flag(tag::POSS_RESEND)?;
+    let is_copy = message.is_copy()?;
     let uptime_ms = context.started_ms.map_or(0, |started_ms| context.time.monotonic_ms - started_ms);
     Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
         || (is_copy && sending_time.0 - first_time.0 > uptime_ms))

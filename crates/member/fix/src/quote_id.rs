@@ -40,11 +40,14 @@ pub(crate) fn apply_quote_id(
     if order.dealers.is_empty() {
         order.dealers.push(dealer.clone());
     }
-    let date = *order.settlement_date.get_or_insert(context.market.settlement_date);
     if expiry_ms <= context.time.utc.0 {
         (order.received_unix_ms, order.lifetime_ms) = (Some(STALE_RECEIPT_TIME_MS), None);
     }
-    (format_quote_id(&dealer, &order, date, UtcTimestamp(expiry_ms)) == quote_id)
-        .then_some(order)
-        .ok_or_else(create_error)
+    // An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.
+    let earlier_dates = context.market.history.rolls.iter().rev().map(|roll| roll.previous_date);
+    let date = (std::iter::once(context.market.settlement_date).chain(earlier_dates))
+        .filter(|date| order.settlement_date.is_none_or(|stated| stated == *date))
+        .find(|date| format_quote_id(&dealer, &order, *date, UtcTimestamp(expiry_ms)) == quote_id)
+        .ok_or_else(create_error)?;
+    Ok(NewOrder { settlement_date: Some(date), ..order })
 }

@@ -33,6 +33,14 @@ pub(crate) enum Status {
 }
 
 impl Status {
+    pub fn from_trade(trade: &TradeStatus, stage: TradeStage) -> Self {
+        match stage {
+            TradeStage::Rejected(_) => Self::Canceled,
+            _ if trade.lines.is_empty() => Self::Suspended,
+            _ => Self::Filled,
+        }
+    }
+
     pub fn as_code(self) -> char {
         char::from(self as u8)
     }
@@ -179,11 +187,7 @@ impl<'a> OrderReporter<'a> {
     }
 
     fn create_trade_status(self, trade: &TradeStatus, stage: TradeStage) -> Body {
-        let status = match stage {
-            TradeStage::Rejected(_) => Status::Canceled,
-            _ if trade.lines.is_empty() => Status::Suspended,
-            _ => Status::Filled,
-        };
+        let status = Status::from_trade(trade, stage);
         let price = trade.lines.first().filter(|_| status == Status::Filled).map(|line| line.price);
         (Self { subject: Subject::from_trade(trade), ..self })
             .create_report(STATUS_EXECUTION_ID, 'I', status, price)

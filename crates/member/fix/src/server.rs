@@ -3,14 +3,15 @@
 use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, anyhow};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
-    task::yield_now,
+    task::{unconstrained, yield_now},
     time::{Instant, sleep_until},
 };
 use vireo_gateway::{
-    api::GatewayClient,
+    api::{Call, GatewayClient},
     front_end::{ByteBudget, Connection, ConnectionSlot, Directory, FrontEnd, Reservation},
 };
 use vireo_market::MemberId;
@@ -27,7 +28,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Serves FIX on `front_end` until its log fails.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, mut directory, configuration, data_directory, .. } = front_end;
+    let FrontEnd { mut listener, client, mut directory, readiness, configuration, data_directory, .. } =
+        front_end;
     let Directory { market, credentials } = directory.borrow_and_update().clone();
     let config = AcceptorConfig {
         network_id: *configuration.get_network_id(),
@@ -44,7 +46,10 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
     let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
     let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
     let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);
-    let mut driver = Driver { client, input_sender, budget: ByteBudget::default(), writers: HashMap::new() };
+    let (call_sender, calls) = mpsc::unbounded_channel();
+    tokio::spawn(forward_calls(client, calls, input_sender.clone()));
+    let mut driver =
+        Driver { call_sender, input_sender, budget: ByteBudget::default(), writers: HashMap::new() };
 
     let started_at = Instant::now();
     let get_time = || Time {
@@ -68,32 +73,54 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
         // The order is random, so that neither new connections nor the input of open ones starve the other.
         tokio::select! {
-            result = &mut log_exit => {
-                result?.context("the FIX log has failed")?;
-                return Err(anyhow!("the FIX log has stopped"));
-            }
-            Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
-            (connection, _) = listener.accept_connection() => {
-                last_id += 1;
-                acceptor.handle_input(get_time(), Input::Connected(last_id));
-                driver.start_connection(last_id, connection);
-            }
-            _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
-                if directory.has_changed()? {
-                    acceptor.set_directory(directory.borrow_and_update().clone());
+                    result = &mut log_exit => {
+                        result?.context("the FIX log has failed")?;
+                        return Err(anyhow!("the FIX log has stopped"));
+                    }
+                    Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
+                    (connection, _) = listener.accept_connection() => {
+                        last_id += 1;
+                        acceptor.handle_input(get_time(), Input::Connected(last_id));
+                        driver.start_connection(last_id, connection);
+                    }
+                    _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
+                        acceptor.set_catching_up(!readiness.is_ready());
+        acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
+                        if directory.has_changed()? {
+                            acceptor.set_directory(directory.borrow_and_update().clone());
+                        }
+                        let time = get_time();
+                        inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
+                    }
+                    // Yielding lets the connections and the calls that this burst has woken run before the next one.
+                    () = yield_now(), if is_due => {}
+                    () = &mut timer, if deadline.is_some() && !is_due => {}
                 }
-                let time = get_time();
-                inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
-            }
-            // Yielding lets the connections and the calls that this burst has woken run before the next one.
-            () = yield_now(), if is_due => {}
-            () = &mut timer, if deadline.is_some() && !is_due => {}
+    }
+}
+
+/// Passes `calls` to the core in their order, which separate tasks would not preserve.
+async fn forward_calls(
+    client: GatewayClient,
+    mut calls: mpsc::UnboundedReceiver<(u64, Call)>,
+    input_sender: mpsc::Sender<Input>,
+) {
+    let (client, input_sender, mut exchanges) = (&client, &input_sender, FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            Some((call_id, call)) = calls.recv() => exchanges.push(async move {
+                // A cooperative yield before the call is queued would let a later one overtake it.
+                let reply = unconstrained(client.send_call(call)).await;
+                drop(input_sender.send(Input::Reply(call_id, reply)).await);
+            }),
+            Some(()) = exchanges.next() => {}
+            else => return,
         }
     }
 }
 
 struct Driver {
-    client: GatewayClient,
+    call_sender: mpsc::UnboundedSender<(u64, Call)>,
     input_sender: mpsc::Sender<Input>,
     budget: ByteBudget,
     writers: HashMap<ConnectionId, Writer>,
@@ -121,13 +148,7 @@ impl Driver {
                 }
                 Action::Write(id, bytes) => self.queue_output(id, bytes),
                 Action::Close(id) => drop(self.writers.remove(&id)),
-                Action::Call(call_id, call) => {
-                    let (client, input_sender) = (self.client.clone(), self.input_sender.clone());
-                    tokio::spawn(async move {
-                        let reply = client.send_call(call).await;
-                        drop(input_sender.send(Input::Reply(call_id, reply)).await);
-                    });
-                }
+                Action::Call(call_id, call) => drop(self.call_sender.send((call_id, call))),
             }
         }
     }

@@ -12,12 +12,15 @@ use vireo_runtime::LogCommand;
 
 use crate::{
     Action,
+    codec::UtcTimestamp,
     member::{PendingTrade, StoredOrder, StoredOrderV1, TradeCursor},
     session::{SentMessage, SequenceNumbers},
 };
 
-/// Version 2 appends [`LogRecord::Order`], so one decoder reads both.
-const LOG_VERSION: u32 = 2;
+/// Version 2 appends [`LogRecord::Order`] and version 3 [`LogRecord::FirstLogon`], so one decoder reads all.
+const LOG_VERSION: u32 = 3;
+/// An entry with this many changes takes no further input, which keeps it below the log's limit on its size.
+const MAX_ENTRY_CHANGES: usize = 16_384;
 const RETAINED_GENERATION_COUNT: u64 = 8;
 
 /// A value of `None` deletes the record.
@@ -31,6 +34,8 @@ pub(crate) enum LogRecord {
     OrderV1(Nullifier, Option<StoredOrderV1>),
     Trade(Nullifier, Option<Arc<PendingTrade>>),
     Order(Nullifier, Option<Arc<StoredOrder>>),
+    /// Stands for the cursor until that has a sequence.
+    FirstLogon(UtcTimestamp),
 }
 
 /// A record with the generation of its latest copy in the log.
@@ -97,6 +102,10 @@ impl LogWriter {
 
     pub fn append_change(&mut self, member: &MemberId, change: LogRecord) {
         self.changes.push((member.clone(), change));
+    }
+
+    pub fn is_entry_full(&self) -> bool {
+        self.changes.len() >= MAX_ENTRY_CHANGES
     }
 
     /// Appends the change that `create_change` makes of `value`.

@@ -14,7 +14,7 @@ use crate::{
     GatewayCore,
     api::{GatewayClient, MembersFile},
     dealers::Presence,
-    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol, Sessions},
+    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol, Readiness, Sessions},
     venue_lists::VenueLists,
 };
 
@@ -50,10 +50,12 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
             let _runtime_guard = runtime.enter();
             let listener = Listener::bind(protocol, address, tls_files)?;
             metrics_sources.push(listener.register_metrics());
+            let client = GatewayClient::start_local(peer);
             tasks.spawn(serve_front_end(FrontEnd {
                 protocol,
                 listener,
-                client: GatewayClient::start_local(peer),
+                readiness: Readiness::start_polling(client.clone()),
+                client,
                 directory: directory.clone(),
                 configuration: configuration.clone(),
                 data_directory: config.data_directory.clone(),

@@ -313,6 +313,9 @@ impl Reads {
                 return Ok(Some(Reply::Receipts(receipts)));
             }
             Purpose::TradeUpdates { account, first_sequence } => {
+                // The order id of a trade is indexed only when the gateway applies its event.
+                let event_count = context.accounts[account].get_wallet().get_event_count();
+                receipts.truncate(event_count.saturating_sub(first_sequence) as usize);
                 let page = create_trade_updates(context, account, first_sequence, &receipts);
                 return Ok(Some(Reply::TradeUpdates(page)));
             }

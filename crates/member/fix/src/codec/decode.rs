@@ -87,6 +87,20 @@ pub fn find_frame_length(bytes: &[u8]) -> Result<Option<usize>, FrameError> {
     }
 }
 
+/// Returns the number of bytes up to the next possible frame, for `bytes` that [`find_frame_length`] has refused.
+///
+/// Returns `None` if they start with another FIX version or an excessive BodyLength, which a resend would repeat.
+pub fn find_garbled_length(bytes: &[u8]) -> Option<usize> {
+    let is_unsupported = match bytes.strip_prefix(FRAME_PREFIX) {
+        Some(rest) => (rest.split(|byte| *byte == SEPARATOR).next().and_then(parse_number))
+            .is_some_and(|length| length > MAX_BODY_BYTES as u64),
+        None => bytes.starts_with(b"8=FIX") && !bytes.starts_with(b"8=FIX.4.4\x01"),
+    };
+    let is_frame_start =
+        |offset: &usize| bytes[*offset..].iter().zip(FRAME_PREFIX).all(|(left, right)| left == right);
+    (1..=bytes.len()).find(is_frame_start).filter(|_| !is_unsupported)
+}
+
 /// Returns the tag of the field that gives the length of the data field `tag`, which may contain any byte.
 fn get_length_tag(tag: u32) -> Option<u32> {
     match tag {
@@ -173,6 +187,11 @@ impl<'a> Message<'a> {
 
     pub fn find_timestamp(&self, tag: u32) -> Result<Option<UtcTimestamp>, FieldError> {
         self.find_text(tag)?.map(|_| self.get_timestamp(tag)).transpose()
+    }
+
+    /// Returns whether the sender marks the message as a possible copy of an earlier one.
+    pub fn is_copy(&self) -> Result<bool, FieldError> {
+        Ok(self.get_flag(tag::POSS_DUP_FLAG)? || self.get_flag(tag::POSS_RESEND)?)
     }
 
     /// An absent flag is false.

@@ -6,7 +6,7 @@ mod encode;
 pub mod tag;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use decode::{FieldError, FrameError, Message, RejectReason, find_frame_length};
+pub use decode::{FieldError, FrameError, Message, RejectReason, find_frame_length, find_garbled_length};
 pub use dictionary::{InboundTags, is_valid_message_type};
 pub use encode::{Body, Header, UtcTimestamp};
 

@@ -4,6 +4,7 @@ mod cancellations;
 mod orders;
 mod prices;
 mod quotes;
+mod session_start;
 mod stored_order;
 mod trades;
 
@@ -12,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
-    api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
+    api::{ApiError, Call, ErrorCode, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
     front_end::{Identity, SessionGuard},
 };
 use vireo_market::MemberId;
@@ -30,6 +31,7 @@ use crate::{
 const MAX_OPEN_CALLS: usize = 16_384;
 /// The delay before a call that has failed for a transient reason is repeated.
 pub(crate) const RETRY_DELAY_MS: u64 = 250;
+const CATCHING_UP_TEXT: &str = "the gateway is catching up";
 
 pub(crate) struct Member {
     index: usize,
@@ -74,6 +76,7 @@ impl Member {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
             LogRecord::Cursor(cursor) => self.trades.restore_cursor(cursor),
+            LogRecord::FirstLogon(time) => self.trades.restore_first_logon(time),
             LogRecord::OrderV1(nullifier, order) => self.restore_change(
                 LogRecord::Order(nullifier, order.map(|order| Arc::new(order.into()))),
                 generation,
@@ -96,14 +99,22 @@ impl Member {
 
     pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message) {
         self.session.log_on(context, id, logon);
-        if self.session.get_connection().is_some() && logon.get_flag(tag::REPLAY_TRADES) == Ok(true) {
+        self.start_requested_replay();
+        if self.session.get_connection().is_some() {
+            self.trades.record_logon(context, &self.identity.member);
+            self.forward_undelivered_requests(context);
+        }
+    }
+
+    fn start_requested_replay(&mut self) {
+        if std::mem::take(&mut self.session.is_replay_requested) {
             self.trades.rewind_cursor();
         }
     }
 
     pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
         if !self.session.receive_message(context, message) {
-            return;
+            return self.start_requested_replay();
         }
         let result = match message.get_type() {
             _ if self.session.is_full() => {
@@ -152,11 +163,18 @@ impl Member {
             Purpose::Status { order_id, request_id, subject } => {
                 self.handle_status_reply(context, &order_id, request_id, subject, reply)
             }
-            Purpose::Quote { request_id, quote_id } => {
-                self.handle_quote_reply(context, request_id, &quote_id, reply)
+            Purpose::Original { order_id, subject, rejection } => match reply {
+                Err(ApiError { code: ErrorCode::NotFound, .. }) => {
+                    self.reject_terms(context, &order_id, subject, rejection)
+                }
+                reply => self.handle_status_reply(context, &order_id, None, subject, reply),
+            },
+            Purpose::Quote { request_id, quote_id, is_copy } => {
+                self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
             }
             Purpose::Prices { request_id } => self.report_prices(context, &request_id, reply),
             Purpose::Decline => {}
+            Purpose::SessionStart => self.handle_start_page(context, reply),
             Purpose::Trades { first_sequence } => self.handle_trade_page(context, first_sequence, reply),
         }
     }

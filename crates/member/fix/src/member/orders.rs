@@ -19,7 +19,7 @@ use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderStat
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::{Member, StoredOrder, stored_order::Phase};
+use super::{CATCHING_UP_TEXT, Member, StoredOrder, stored_order::Phase};
 use crate::{
     codec::{FieldError, Message, tag},
     context::{Context, Purpose},
@@ -32,6 +32,9 @@ use crate::{
 const MAX_OPEN_ORDERS: usize = 65_536;
 /// New orders are refused for at least this long after an overload, so it is short of what the gateway's queue holds.
 const SUBMISSION_RETRY_DELAY_MS: u64 = 20;
+/// A valid value of these tags becomes invalid at midnight, or when a bond's terms are corrected.
+const TIME_DEPENDENT_TAGS: [u32; 5] =
+    [tag::TRADE_DATE, tag::COUPON_RATE, tag::MATURITY_DATE, tag::LEG_COUPON_RATE, tag::LEG_MATURITY_DATE];
 
 struct OpenOrder {
     stored: Logged<StoredOrder>,
@@ -108,13 +111,17 @@ impl Member {
         let original = self.orders.get_order(&nullifier);
         let (reason, text) = match (decode_order(context, &self.identity.member, message), original) {
             (Err(TermsError::Field(error)), _) => return Err(error),
+            (Err(_), _) if context.is_catching_up => {
+                self.refuse_request(context, message, CATCHING_UP_TEXT);
+                return Ok(());
+            }
             (Err(TermsError::Refused(reason, text)), None) => (reason, text),
             (_, Some(StoredOrder { order: None, .. })) => {
                 self.refuse_request(context, message, "a cancellation of this ClOrdID is in progress");
                 return Ok(());
             }
             (Ok(order), Some(original)) if original.has_terms(order.clone()) => {
-                self.session.send_report(context, original.create_status(context, nullifier), false);
+                self.request_status(context, message, order_id, None);
                 return Ok(());
             }
             (_, Some(_)) => {
@@ -129,10 +136,33 @@ impl Member {
                 return Ok(());
             }
         };
-        let reporter = OrderReporter::new(context, nullifier, order_id, Subject::from_message(message));
+        if original.is_none()
+            && message.list_fields().iter().any(|(tag, _)| TIME_DEPENDENT_TAGS.contains(tag))
+        {
+            let (order_id, subject) = (order_id.to_owned(), Subject::from_message(message));
+            let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
+            self.start_call(
+                context,
+                Purpose::Original { order_id, subject, rejection: (reason, text) },
+                call,
+            );
+        } else {
+            self.reject_terms(context, order_id, Subject::from_message(message), (reason, text));
+        }
+        Ok(())
+    }
+
+    pub(super) fn reject_terms(
+        &mut self,
+        context: &mut Context,
+        order_id: &str,
+        subject: Subject,
+        (reason, text): (OrderRejectReason, String),
+    ) {
+        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
+        let reporter = OrderReporter::new(context, nullifier, order_id, subject);
         let report = reporter.create_rejection(self.session.create_unique_id(context), reason, &text);
         self.session.send_report(context, report, false);
-        Ok(())
     }
 
     /// Logs `stored` and queues its submission, which supersedes one that has no reply yet.
@@ -344,10 +374,23 @@ impl Member {
         context: &mut Context,
         message: &Message,
     ) -> Result<(), FieldError> {
-        let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
         let request_id = message.find_echo(tag::ORD_STATUS_REQ_ID).map(str::to_owned);
-        let nullifier = self.identity.compute_order_nullifier(&context.network_id, &order_id);
-        if let Some(stored @ StoredOrder { order: Some(_), .. }) = self.orders.get_order(&nullifier) {
+        self.request_status(context, message, message.get_identifier(tag::CL_ORD_ID)?, request_id);
+        Ok(())
+    }
+
+    /// An unacknowledged order may repeat one that has ended, which only the gateway knows.
+    fn request_status(
+        &mut self,
+        context: &mut Context,
+        message: &Message,
+        order_id: &str,
+        request_id: Option<String>,
+    ) {
+        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
+        if let Some(stored @ StoredOrder { order: Some(_), .. }) = self.orders.get_order(&nullifier)
+            && stored.phase != Phase::Unacknowledged
+        {
             let report = stored.create_status(context, nullifier);
             self.session.send_report(
                 context,
@@ -355,6 +398,7 @@ impl Member {
                 false,
             );
         } else {
+            let order_id = order_id.to_owned();
             let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
             self.start_call(
                 context,
@@ -362,7 +406,6 @@ impl Member {
                 call,
             );
         }
-        Ok(())
     }
 
     pub(super) fn handle_status_reply(
@@ -379,8 +422,14 @@ impl Member {
             _ => return tracing::warn!(member = %self.identity.member, "an OrderStatusRequest has timed out"),
         };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
+        let has_ended =
+            matches!(state, Some(OrderState::Traded(_) | OrderState::Failed { is_final: true, .. }));
         let report = match self.orders.get_order(&nullifier) {
-            Some(stored @ StoredOrder { order: Some(_), .. }) => stored.create_status(context, nullifier),
+            Some(stored @ StoredOrder { order: Some(_), .. })
+                if !has_ended || stored.phase != Phase::Unacknowledged =>
+            {
+                stored.create_status(context, nullifier)
+            }
             _ => {
                 OrderReporter::new(context, nullifier, order_id, subject).create_state_report(state.as_ref())
             }
@@ -426,9 +475,7 @@ impl Member {
                 let text = "the order is stale: see tags 52, 60, 122 and 126";
                 self.reject_order(context, nullifier, OrderRejectReason::StaleOrder, text);
             }
-            OrderState::Failed { failure, .. }
-                if !has_terms && is_unacknowledged && failure != Failure::Cancelled =>
-            {
+            OrderState::Failed { .. } if !has_terms && is_unacknowledged => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
             }
             OrderState::Failed { failure, .. } => {
@@ -444,7 +491,11 @@ impl Member {
                 if has_terms {
                     self.session.send_report(context, reporter.create_state_report(Some(state)), false);
                 }
-                self.reject_cancellation(context, nullifier, &stored, Status::Filled);
+                let status = match state {
+                    OrderState::Traded(trade) => Status::from_trade(trade, trade.stage),
+                    _ => Status::Filled,
+                };
+                self.reject_cancellation(context, nullifier, &stored, status);
             }
         }
         self.close_order(context, nullifier);

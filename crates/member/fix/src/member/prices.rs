@@ -4,7 +4,7 @@ use vireo_gateway::api::{ApiError, Call, ErrorCode, PriceAnswer, PriceReport, Re
 use vireo_market::invert_side;
 use vireo_protocol::Side;
 
-use super::Member;
+use super::{CATCHING_UP_TEXT, Member};
 use crate::{
     codec::{Body, FieldError, Message, MessageType, UtcTimestamp, tag},
     context::{Context, Purpose},
@@ -42,6 +42,7 @@ impl Member {
                 self.start_call(context, Purpose::Prices { request_id: request_id.to_owned() }, call);
             }
             Err(TermsError::Field(error)) => return Err(error),
+            Err(_) if context.is_catching_up => self.refuse_request(context, message, CATCHING_UP_TEXT),
             Err(TermsError::Refused(_, text)) => {
                 self.report_prices(context, request_id, Err(ApiError::new(ErrorCode::InvalidArgument, text)))
             }
@@ -70,7 +71,10 @@ impl Member {
             let body = match (answer, market.get_instrument(&line.instrument)) {
                 (PriceAnswer::Quoted { prices, valid_for_ms, .. }, Some(instrument)) => {
                     let expiry = UtcTimestamp(context.time.utc.0 + valid_for_ms);
-                    (order.dealers, order.lines[0].limit_price) = (vec![dealer.clone()], Some(prices[0]));
+                    // A terms amount has two signed prices for one rate, and the acceptance states only the rate.
+                    let price = instrument.format_price(prices[0]);
+                    (order.dealers, order.lines[0].limit_price) =
+                        (vec![dealer.clone()], instrument.parse_price(&price).ok());
                     let terms_currency = market.find_listed_pair(&line.instrument).map(|pair| pair.currency);
                     let base_side = if terms_currency.is_some() { invert_side(line.side) } else { line.side };
                     let price_tag = if base_side == Side::Buy { tag::OFFER_PX } else { tag::BID_PX };
@@ -84,7 +88,7 @@ impl Member {
                         .add_field(tag::ORDER_QTY, instrument.format_quantity(line.quantity))
                         .add_optional_field(tag::CURRENCY, terms_currency)
                         .add_field(tag::SETTL_DATE, format_date(date))
-                        .add_field(price_tag, instrument.format_price(prices[0]))
+                        .add_field(price_tag, price)
                         .add_field(tag::VALID_UNTIL_TIME, expiry)
                 }
                 (answer, _) => create_rejection(request_id, RequestRejectReason::Pass)

@@ -9,7 +9,7 @@ use vireo_crypto::Digest;
 use vireo_gateway::api::{
     ApiError, Call, CoverPrice, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
 };
-use vireo_market::Market;
+use vireo_market::{MAX_PRICE_LIFETIME_MS, Market};
 use vireo_protocol::Side;
 
 use super::Member;
@@ -20,12 +20,13 @@ use crate::{
         LEG_TAGS, NO_SYMBOL, PACKAGE_SIDE, SINGLE_TAGS, format_date, format_side, get_dealt_currency,
     },
     quote_entry::{NewQuote, decode_quote},
+    session::BusinessRejectReason,
     terms::TermsError,
 };
 
 /// Past this count the oldest request is forgotten.
 const MAX_OPEN_REQUESTS: usize = 65_536;
-/// How long after the quote timeout a request is remembered, for its outcome.
+/// How long after the quote timeout, and after the longest lifetime of a price, a request is remembered, for its outcome.
 const OUTCOME_TIMEOUT_MS: u64 = 20_000;
 
 /// A value of QuoteRespType (694).
@@ -42,30 +43,45 @@ struct OpenRequest {
     request: QuoteRequest,
     /// The QuoteID of the first valid answer.
     quote_id: Option<String>,
+    /// Whether the core has taken that quote as the request's answer.
+    is_answered: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Requests {
     open: HashMap<Digest, OpenRequest>,
-    /// Each request with its time of arrival, oldest first.
-    arrivals: VecDeque<(u64, Digest)>,
+    /// The requests of auctions and the price requests, each with the time at which it is forgotten, oldest first.
+    arrivals: [VecDeque<(u64, Digest)>; 2],
+    /// The requests of the reconnection period that wait for a Logon.
+    undelivered: Vec<QuoteRequest>,
 }
 
 impl Member {
     pub(super) fn forward_request(&mut self, context: &mut Context, request: QuoteRequest) {
-        let Requests { open, arrivals } = &mut self.requests;
-        let (now_ms, max_age_ms) =
-            (context.time.monotonic_ms, context.market.quote_timeout_ms + OUTCOME_TIMEOUT_MS);
-        while let Some(&(arrival_ms, request_id)) = arrivals.front()
-            && (arrival_ms + max_age_ms <= now_ms || arrivals.len() >= MAX_OPEN_REQUESTS)
+        let Requests { open, arrivals, undelivered } = &mut self.requests;
+        let (now_ms, arrivals) =
+            (context.time.monotonic_ms, &mut arrivals[usize::from(request.is_price_request)]);
+        while let Some(&(end_ms, request_id)) = arrivals.front()
+            && (end_ms <= now_ms || arrivals.len() >= MAX_OPEN_REQUESTS)
         {
             arrivals.pop_front();
             open.remove(&request_id);
         }
-        if self.session.get_connection().is_some() && self.trades.has_cursor() {
+        if self.session.get_connection().is_some() {
             self.session.send_transient(context, &create_quote_request(context, &request));
-            arrivals.push_back((now_ms, request.request_id));
-            open.insert(request.request_id, OpenRequest { request, quote_id: None });
+            let price_lifetime_ms = if request.is_price_request { MAX_PRICE_LIFETIME_MS } else { 0 };
+            let end_ms = now_ms + context.market.quote_timeout_ms + price_lifetime_ms + OUTCOME_TIMEOUT_MS;
+            arrivals.push_back((end_ms, request.request_id));
+            open.insert(request.request_id, OpenRequest { request, quote_id: None, is_answered: false });
+        } else if context.is_reconnection_period {
+            undelivered.push(request);
+        }
+    }
+
+    pub(super) fn forward_undelivered_requests(&mut self, context: &mut Context) {
+        let requests = std::mem::take(&mut self.requests.undelivered);
+        if context.is_reconnection_period {
+            requests.into_iter().for_each(|request| self.forward_request(context, request));
         }
     }
 
@@ -78,8 +94,9 @@ impl Member {
         let request_id = message.get_identifier(tag::QUOTE_REQ_ID)?;
         let open =
             request_id.parse().ok().and_then(|request_id: Digest| self.requests.open.get_mut(&request_id));
+        let is_copy = message.is_copy()?;
         let Some(open) = open else {
-            self.refuse_quote(context, request_id, quote_id, QuoteStatus::NotFound, "QuoteReqID is not open");
+            self.report_closed_request(context, request_id, quote_id, is_copy);
             return Ok(());
         };
         match decode_quote(context, &self.identity.member, &open.request, message) {
@@ -87,7 +104,11 @@ impl Member {
                 open.quote_id.get_or_insert_with(|| quote_id.to_owned());
                 let (member, request_id) = (self.identity.member.clone(), open.request.request_id);
                 let call = Call::Quote { member, request_id, prices, lifetime_ms };
-                self.start_call(context, Purpose::Quote { request_id, quote_id: quote_id.to_owned() }, call);
+                self.start_call(
+                    context,
+                    Purpose::Quote { request_id, quote_id: quote_id.to_owned(), is_copy },
+                    call,
+                );
             }
             Err(TermsError::Field(error)) => return Err(error),
             Err(TermsError::Refused(_, text)) => {
@@ -120,24 +141,34 @@ impl Member {
         context: &mut Context,
         request_id: Digest,
         quote_id: &str,
-        reply: Result<Reply, ApiError>,
+        is_copy: bool,
+        mut reply: Result<Reply, ApiError>,
     ) {
-        let error = match reply {
-            Ok(Reply::Quote(state @ (QuoteState::Declined(_) | QuoteState::Late))) => {
-                return self.report_quote_state(context, request_id, state);
-            }
+        match (self.requests.open.get_mut(&request_id), &reply) {
             // After a timeout the quote may be live, so it is not reported as refused.
-            Ok(_) | Err(ApiError { code: ErrorCode::Timeout, .. }) => return,
-            Err(error) => error,
-        };
-        if let Some(open) =
-            self.requests.open.get_mut(&request_id).filter(|_| error.code == ErrorCode::InvalidArgument)
-        {
-            open.quote_id.take_if(|first_quote_id| first_quote_id == quote_id);
+            (_, Err(ApiError { code: ErrorCode::Timeout, .. })) => return,
+            (Some(open), Ok(_)) if !open.is_answered => {
+                (open.quote_id, open.is_answered) = (Some(quote_id.to_owned()), true)
+            }
+            // The core compares only the prices, so it takes another quote for a copy of the first.
+            (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) => {
+                reply = Err(ApiError::new(ErrorCode::Conflict, "QuoteReqID has another answer"))
+            }
+            (Some(open), Err(_)) if !open.is_answered => drop(open.quote_id.take_if(|id| id == quote_id)),
+            _ => {}
         }
-        let status =
-            if error.code == ErrorCode::NotFound { QuoteStatus::NotFound } else { QuoteStatus::Rejected };
-        self.refuse_quote(context, &request_id.to_string(), quote_id, status, &error.message);
+        match reply {
+            Ok(Reply::Quote(state @ (QuoteState::Declined(_) | QuoteState::Late))) => {
+                self.report_quote_state(context, request_id, state)
+            }
+            Ok(_) => {}
+            Err(ApiError { code: ErrorCode::NotFound, .. }) => {
+                self.report_closed_request(context, &request_id.to_string(), quote_id, is_copy)
+            }
+            Err(ApiError { message, .. }) => {
+                self.refuse_quote(context, &request_id.to_string(), quote_id, QuoteStatus::Rejected, &message)
+            }
+        }
     }
 
     pub(super) fn report_quote_state(
@@ -146,7 +177,7 @@ impl Member {
         request_id: Digest,
         state: QuoteState,
     ) {
-        let Some(OpenRequest { request, quote_id: Some(quote_id) }) = self.requests.open.get(&request_id)
+        let Some(OpenRequest { request, quote_id: Some(quote_id), .. }) = self.requests.open.get(&request_id)
         else {
             return;
         };
@@ -185,13 +216,38 @@ impl Member {
         covers: &[CoverPrice],
     ) {
         let open = self.requests.open.get(&request_id).filter(|_| !covers.is_empty());
-        let Some(OpenRequest { request, quote_id: Some(quote_id) }) = open else { return };
+        let Some(OpenRequest { request, quote_id: Some(quote_id), .. }) = open else { return };
         let body = Body::new(MessageType::QuoteResponse)
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
             .add_field(tag::QUOTE_ID, quote_id)
             .add_field(tag::QUOTE_RESP_TYPE, COVER_RESPONSE_TYPE)
             .add_field(tag::CL_ORD_ID, request.order_alias);
         let body = add_cover_prices(body, &context.market, &request.lines, covers);
+        self.session.send_transient(context, &body);
+    }
+
+    /// The original of a copy may have been sent, so a copy gets no QuoteStatusReport.
+    fn report_closed_request(
+        &mut self,
+        context: &mut Context,
+        request_id: &str,
+        quote_id: &str,
+        is_copy: bool,
+    ) {
+        if !is_copy {
+            return self.refuse_quote(
+                context,
+                request_id,
+                quote_id,
+                QuoteStatus::NotFound,
+                "QuoteReqID is not open",
+            );
+        }
+        let body = Body::new(MessageType::BusinessMessageReject)
+            .add_field(tag::REF_MSG_TYPE, 'S')
+            .add_field(tag::BUSINESS_REJECT_REF_ID, quote_id)
+            .add_field(tag::BUSINESS_REJECT_REASON, BusinessRejectReason::UnknownId as u8)
+            .add_field(tag::TEXT, "QuoteReqID is not open; the original of this copy may have been sent");
         self.session.send_transient(context, &body);
     }
 

@@ -12,7 +12,7 @@ use vireo_gateway::api::{
 use vireo_market::MemberId;
 use vireo_protocol::{Mode, Nullifier, Party, Receipt, Stream};
 
-use super::{Member, RETRY_DELAY_MS};
+use super::{Member, RETRY_DELAY_MS, session_start::SessionStart};
 use crate::{
     codec::UtcTimestamp,
     context::{Context, Purpose},
@@ -52,6 +52,8 @@ enum Feed {
 pub(super) struct Trades {
     cursor: TradeCursor,
     logged_cursor: TradeCursor,
+    /// Present from the first Logon until `cursor` has a sequence.
+    start: Option<SessionStart>,
     feed: Feed,
     /// Bounded by the ledger's limit on pending claims.
     pending: BTreeMap<Nullifier, Logged<PendingTrade>>,
@@ -65,6 +67,18 @@ impl Trades {
 
     pub fn restore_cursor(&mut self, cursor: TradeCursor) {
         (self.cursor, self.logged_cursor) = (cursor, cursor);
+        self.start = None;
+    }
+
+    pub fn restore_first_logon(&mut self, time: UtcTimestamp) {
+        self.start = Some(SessionStart::new(time));
+    }
+
+    pub fn record_logon(&mut self, context: &mut Context, member: &MemberId) {
+        if !self.has_cursor() && self.start.is_none() {
+            self.restore_first_logon(context.time.utc);
+            context.log.append_change(member, LogRecord::FirstLogon(context.time.utc));
+        }
     }
 
     pub fn restore_trade(&mut self, nullifier: Nullifier, trade: Option<Logged<PendingTrade>>) {
@@ -77,6 +91,9 @@ impl Trades {
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
         if self.has_cursor() {
             log.append_change(member, LogRecord::Cursor(self.cursor));
+        }
+        if let Some(start) = &self.start {
+            log.append_change(member, LogRecord::FirstLogon(start.logon_time));
         }
         for (&nullifier, trade) in &mut self.pending {
             if let Some(trade) = trade.renew_record(log, first_generation) {
@@ -94,6 +111,7 @@ impl Trades {
 
     pub fn rewind_cursor(&mut self) {
         self.cursor = TradeCursor { next_sequence: Some(0), is_replaying: true };
+        self.start = None;
         self.require_ledger_read();
     }
 
@@ -108,23 +126,41 @@ impl Trades {
 impl Member {
     pub(super) fn request_trade_page(&mut self, context: &mut Context) {
         self.trades.retry_ms.take_if(|retry_ms| *retry_ms <= context.time.monotonic_ms);
-        let first_sequence = self.trades.cursor.next_sequence;
-        let is_needed = self.session.is_receiving() || (first_sequence.is_none() && self.needs_events());
-        if is_needed && self.trades.feed == Feed::Behind && self.trades.retry_ms.is_none() {
+        // A log of version 2 can have an order without a cursor.
+        if self.needs_events() {
+            self.trades.record_logon(context, &self.identity.member);
+        }
+        let (first_sequence, purpose) = match (&self.trades.start, self.trades.cursor.next_sequence) {
+            (Some(start), _) => (start.probe_sequence, Purpose::SessionStart),
+            (None, Some(first_sequence)) if self.session.is_receiving() => {
+                (first_sequence, Purpose::Trades { first_sequence })
+            }
+            _ => return,
+        };
+        if self.trades.feed == Feed::Behind && self.trades.retry_ms.is_none() {
             self.trades.feed = Feed::Reading { is_stale: false };
-            // A page past the end is empty, and gives the event count at which a new session starts.
-            let call = Call::ListTradeUpdates {
-                member: self.identity.member.clone(),
-                first_sequence: first_sequence.unwrap_or(u64::MAX),
-            };
-            self.start_call(context, Purpose::Trades { first_sequence }, call);
+            let call = Call::ListTradeUpdates { member: self.identity.member.clone(), first_sequence };
+            self.start_call(context, purpose, call);
+        }
+    }
+
+    pub(super) fn handle_start_page(&mut self, context: &Context, reply: Result<Reply, ApiError>) {
+        self.trades.feed = Feed::Behind;
+        let Ok(Reply::TradeUpdates(page)) = reply else {
+            self.trades.retry_ms = Some(context.time.monotonic_ms + RETRY_DELAY_MS);
+            return;
+        };
+        if let Some(sequence) =
+            self.trades.start.as_mut().and_then(|start| start.handle_page(context.time.utc, &page))
+        {
+            (self.trades.start, self.trades.cursor.next_sequence) = (None, Some(sequence));
         }
     }
 
     pub(super) fn handle_trade_page(
         &mut self,
         context: &mut Context,
-        first_sequence: Option<u64>,
+        first_sequence: u64,
         reply: Result<Reply, ApiError>,
     ) {
         let is_stale = std::mem::take(&mut self.trades.feed) != Feed::Reading { is_stale: false };
@@ -132,7 +168,7 @@ impl Member {
             self.trades.retry_ms = Some(context.time.monotonic_ms + RETRY_DELAY_MS);
             return;
         };
-        if first_sequence != self.trades.cursor.next_sequence {
+        if Some(first_sequence) != self.trades.cursor.next_sequence {
             return;
         }
         for update in page.updates {
@@ -141,8 +177,7 @@ impl Member {
             }
             self.report_update(context, update);
         }
-        self.trades.cursor.next_sequence =
-            Some(first_sequence.map_or(page.event_count, |_| page.next_sequence));
+        self.trades.cursor.next_sequence = Some(page.next_sequence);
         if !is_stale && page.next_sequence >= page.event_count {
             (self.trades.feed, self.trades.cursor.is_replaying) = (Feed::Live, false);
             self.finish_duplicate_orders(context);

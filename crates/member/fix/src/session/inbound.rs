@@ -10,6 +10,10 @@ use crate::{
 
 const MAX_CLOCK_SKEW_MS: u64 = 120_000;
 const MAX_HEARTBEAT_SECONDS: u64 = 3_600;
+/// Each reset logs and sends every unconfirmed report again, so their sustained rate is limited to this.
+const REPEATED_REPORTS_PER_MS: u64 = 10;
+/// A reset is refused while earlier ones are this far ahead of that rate.
+const MAX_RESET_BACKLOG_MS: u64 = 3_000;
 
 impl Session {
     /// Starts the session on connection `id`, whose Logon is authenticated. An invalid one ends it again.
@@ -78,7 +82,7 @@ impl Session {
         sequence: u64,
     ) -> Result<(), FieldError> {
         logon.check_tags()?;
-        logon.get_flag(tag::REPLAY_TRADES)?;
+        let is_replay_requested = logon.get_flag(tag::REPLAY_TRADES)?;
         let (heartbeat_seconds, is_reset) =
             (logon.get_number(tag::HEART_BT_INT)?, logon.get_flag(tag::RESET_SEQ_NUM_FLAG)?);
         for (tag, is_valid) in [
@@ -91,6 +95,14 @@ impl Session {
         }
         let mut unconfirmed_reports = Default::default();
         if is_reset {
+            let now_ms = context.time.monotonic_ms;
+            if self.reset_budget_end_ms > now_ms + MAX_RESET_BACKLOG_MS {
+                self.log_out(context, "sequence resets have repeated too many reports; log on again later");
+                return Ok(());
+            }
+            self.reset_budget_end_ms = self.reset_budget_end_ms.max(now_ms)
+                + (self.unconfirmed_count as u64).div_ceil(REPEATED_REPORTS_PER_MS);
+            self.report_sequences.clear();
             unconfirmed_reports =
                 std::mem::take(&mut self.reports).split_off(&self.numbers.first_unconfirmed);
             (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
@@ -102,6 +114,7 @@ impl Session {
         (link.heartbeat_ms, link.first_valid_test_request) =
             (heartbeat_seconds * 1000, self.numbers.next_outbound);
         (link.inbound_gap, link.resend_range) = (None, None);
+        self.is_replay_requested |= is_replay_requested;
         tracing::info!(member = %self.member, sequence, is_reset, "a FIX session has logged on");
         let body = Body::new(MessageType::Logon)
             .add_field(tag::ENCRYPT_METHOD, 0)

@@ -72,7 +72,13 @@ pub(crate) struct Session {
     logged_numbers: SequenceNumbers,
     /// The retained reports by sequence number. A resend fills every other number with a gap.
     reports: BTreeMap<u64, Logged<SentMessage>>,
+    /// The keys of `reports`, in which a range is counted by binary search.
+    report_sequences: Vec<u64>,
     unconfirmed_count: usize,
+    /// The monotonic time until which earlier resets have used up the rate of repeated reports.
+    reset_budget_end_ms: u64,
+    /// Whether an accepted Logon has asked for a replay that has not started yet.
+    pub is_replay_requested: bool,
     link: Option<Link>,
 }
 
@@ -84,7 +90,10 @@ impl Session {
             numbers,
             logged_numbers: numbers,
             reports: BTreeMap::new(),
+            report_sequences: Vec::new(),
             unconfirmed_count: 0,
+            reset_budget_end_ms: 0,
+            is_replay_requested: false,
             link: None,
         }
     }
@@ -102,7 +111,8 @@ impl Session {
     }
 
     pub fn count_unconfirmed_reports(&mut self) {
-        self.unconfirmed_count = self.reports.range(self.numbers.first_unconfirmed..).count();
+        self.report_sequences = self.reports.keys().copied().collect();
+        self.set_first_unconfirmed(self.numbers.first_unconfirmed);
     }
 
     /// Logs again what must outlive the generations below `first_generation`, and forgets the rest.
@@ -116,6 +126,7 @@ impl Session {
             }
         }
         self.reports.retain(|_, report| report.generation >= first_generation);
+        self.count_unconfirmed_reports();
     }
 
     pub fn log_numbers(&mut self, log: &mut LogWriter) {
@@ -186,7 +197,8 @@ impl Session {
 
     fn set_first_unconfirmed(&mut self, sequence: u64) {
         self.numbers.first_unconfirmed = sequence;
-        self.count_unconfirmed_reports();
+        let confirmed_count = self.report_sequences.partition_point(|other| *other < sequence);
+        self.unconfirmed_count = self.report_sequences.len() - confirmed_count;
     }
 }
 

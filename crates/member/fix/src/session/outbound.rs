@@ -15,6 +15,7 @@ const RESEND_WINDOW_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy)]
 pub(crate) enum BusinessRejectReason {
     Other = 0,
+    UnknownId = 1,
     UnsupportedMessageType = 3,
     Unavailable = 4,
 }
@@ -36,6 +37,7 @@ impl Session {
         let report =
             context.log.append_record(&self.member, message, |message| LogRecord::Message(sequence, message));
         self.reports.insert(sequence, report);
+        self.report_sequences.push(sequence);
         self.unconfirmed_count += 1;
     }
 

@@ -184,6 +184,8 @@ fn collect_outbound_messages() -> Vec<Fields> {
     }
     [QuoteState::Lost, QuoteState::Late].into_iter().for_each(|state| emit_state(&mut fixture, state));
     fixture.run_until_idle();
+    fixture.send_message(&mut dealer, &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|133=1.25|97=Y"));
+    fixture.send_message(&mut client, "35=R|131=P1|146=1|55=EUR/USD|54=2|38=1000|15=USD");
     for fields in ["35=1|112=ping", "35=ZZ", "35=G|11=A", "35=0|9999=1", "35=2|7=1|16=0"] {
         fixture.send_message(&mut client, fields);
     }
@@ -201,7 +203,7 @@ fn collect_outbound_messages() -> Vec<Fields> {
 fn send_only_messages_that_the_standard_dictionary_and_the_example_dictionary_accept() {
     let messages = collect_outbound_messages();
     let message_types: BTreeSet<_> = messages.iter().map(|message| message.get_value(35)).collect();
-    assert_eq!(message_types, "0 1 3 4 5 8 9 A AI AJ AK R j".split(' ').collect());
+    assert_eq!(message_types, "0 1 3 4 5 8 9 A AI AJ AK R S j".split(' ').collect());
     let standard = Dictionary::load_standard();
     for dictionary in [&standard, &Dictionary::load(&format!("{REPOSITORY}/examples/fix/dictionary.xml"))] {
         messages

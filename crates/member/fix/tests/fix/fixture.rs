@@ -58,7 +58,7 @@ pub struct Fixture {
     pub open_connections: BTreeSet<ConnectionId>,
     /// While it is false, sockets accept nothing.
     pub is_writable: bool,
-    acceptor: Acceptor,
+    pub acceptor: Acceptor,
     config: AcceptorConfig,
     last_connection: ConnectionId,
 }
@@ -126,6 +126,12 @@ impl Fixture {
 
     pub fn deliver_input(&mut self, input: Input) {
         self.acceptor.handle_input(self.time, input);
+        self.advance_acceptor();
+    }
+
+    /// Delivers all `inputs` in one burst.
+    pub fn deliver_inputs(&mut self, inputs: impl IntoIterator<Item = Input>) {
+        inputs.into_iter().for_each(|input| self.acceptor.handle_input(self.time, input));
         self.advance_acceptor();
     }
 

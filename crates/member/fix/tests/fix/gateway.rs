@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::{Digest, MerkleTree};
 use vireo_gateway::{api::*, front_end::Credentials};
-use vireo_market::{Market, MemberId, compute_principal};
+use vireo_market::{Market, MemberId, RequestLine, compute_principal};
 use vireo_protocol::{
     CertifiedHeader, Event, Mode, NetworkId, Nullifier, Party, ProvedRecord, Receipt, Record, TradeReference,
 };
@@ -13,7 +13,7 @@ use crate::fixture::{CLIENT, DEALER, parse_member};
 
 /// Small, so that catching up takes several pages.
 const PAGE_SIZE: usize = 3;
-/// The dealer's answer to every price request.
+/// The dealer's default answer to a price request.
 pub const REQUESTED_PRICE: &str = "1.0837";
 
 pub struct ModelGateway {
@@ -31,6 +31,7 @@ pub struct ModelGateway {
     pub order_error: Option<ErrorCode>,
     /// Replaces the accrued interest of each line.
     pub accrued: Option<i64>,
+    pub requested_price: &'static str,
 }
 
 impl ModelGateway {
@@ -55,7 +56,13 @@ impl ModelGateway {
             quote_reply,
             order_error: None,
             accrued: None,
+            requested_price: REQUESTED_PRICE,
         }
+    }
+
+    /// Sets the Unix time of the following trades.
+    pub fn set_wall_time(&mut self, wall_time_ms: u64) {
+        Arc::make_mut(&mut self.certificate).header.wall_time_ms = wall_time_ms;
     }
 
     /// Loses the event buffer, as a restart does.
@@ -102,7 +109,14 @@ impl ModelGateway {
             }
             Call::RequestPrices { order, .. } => {
                 let instrument = self.market.get_instrument(&order.lines[0].instrument).unwrap();
-                let prices = vec![instrument.parse_price(REQUESTED_PRICE).unwrap()];
+                let line = RequestLine {
+                    instrument: instrument.id.clone(),
+                    quantity: order.lines[0].quantity,
+                    accrued: 0,
+                };
+                let prices = vec![
+                    line.compute_signed_price(instrument.parse_price(self.requested_price).unwrap()).unwrap(),
+                ];
                 let answer = PriceAnswer::Quoted { quote_id: Digest::default(), prices, valid_for_ms: 1_000 };
                 Ok(Reply::Prices(PriceReport { order, answers: vec![(parse_member(DEALER), answer)] }))
             }

@@ -7,6 +7,7 @@ mod gateway;
 mod lifetimes;
 mod orders;
 mod quotes;
+mod repetitions;
 mod session;
 mod terms;
 mod wire;

@@ -358,3 +358,42 @@ fn acknowledge_an_order_between_the_fills_of_one_batch() {
     reports.remove(index);
     assert_eq!(reports.iter().map(|report| report.get_value(11)).collect::<Vec<_>>(), order_ids);
 }
+
+#[test]
+fn report_the_trades_after_a_first_logon_that_precedes_the_catch_up() {
+    for (earlier_count, is_restarted) in (0..12).flat_map(|count| [(count, false), (count, true)]) {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        let order_ids: Vec<_> = (0..12).map(|index| format!("A{index}")).collect();
+        order_ids.iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+        let (earlier_ids, later_ids) = order_ids.split_at(earlier_count);
+        earlier_ids.iter().for_each(|order_id| fixture.gateway.start_trade(order_id, "99"));
+        let mut dealer = Peer { member: DEALER, connection: 0, next_sequence: 1 };
+        fixture.log_on(&mut dealer, "");
+        while fixture.sync_command().is_some() {}
+        fixture.advance_time(1_000);
+        fixture.gateway.set_wall_time(fixture.time.utc.0);
+        later_ids.iter().for_each(|order_id| fixture.gateway.start_trade(order_id, "99.5"));
+        if is_restarted {
+            fixture.restart_process();
+        }
+        fixture.close_connection(dealer.connection);
+
+        fixture.log_on(&mut dealer, "");
+
+        fixture.expect_messages(&dealer, &[vec!["35=A"], vec!["150=F|31=99.5"; later_ids.len()]].concat());
+    }
+}
+
+#[test]
+fn replay_the_history_for_a_logon_within_a_session() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.expect_messages(&client, &["150=F"]);
+    confirm_reports(&mut fixture, &mut client);
+    client.next_sequence = 1;
+    fixture.send_message(&mut client, "35=A|98=0|108=30|141=Y|20002=Y");
+    fixture.expect_messages(&client, &["35=A|34=1", "150=F|11=A1|97=Y"]);
+}

@@ -10,13 +10,17 @@ pub const REQUEST_ID: Digest = Digest([1; 32]);
 const ORDER_ALIAS: OrderAlias = OrderAlias([2; 9]);
 
 pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &str) {
+    fixture.gateway.emit_event(DEALER, EventKind::Request(create_request(lines, reference)));
+}
+
+fn create_request(lines: &[(&str, Side)], reference: &str) -> QuoteRequest {
     let create_line = |&(instrument, side): &(&str, Side)| RequestedLine {
         instrument: instrument.parse().unwrap(),
         side,
         quantity: 10_000,
         accrued: 0,
     };
-    let request = QuoteRequest {
+    QuoteRequest {
         is_price_request: false,
         request_id: REQUEST_ID,
         order_alias: ORDER_ALIAS,
@@ -24,8 +28,7 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
         reference: reference.to_owned(),
         lines: lines.iter().map(create_line).collect(),
         settlement_date: vireo_prover::testing::create_market_spec().settlement_date,
-    };
-    fixture.gateway.emit_event(DEALER, EventKind::Request(request));
+    }
 }
 
 pub fn emit_state(fixture: &mut Fixture, state: QuoteState) {
@@ -126,4 +129,74 @@ fn decline_a_request_whose_reference_holds_separators() {
         fixture.gateway.answers,
         [Call::Decline { member: parse_member(DEALER), request_id: REQUEST_ID }]
     );
+}
+
+fn format_quote(quote_id: &str) -> String {
+    format!("35=S|131={REQUEST_ID}|117={quote_id}|55=EUR/USD|133=1.25")
+}
+
+#[test]
+fn name_the_accepted_quote_in_the_outcome() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    let first_index = fixture.calls.len();
+    ["Q1", "Q2", "Q3"].into_iter().for_each(|id| fixture.send_message(&mut dealer, &format_quote(id)));
+    fixture.gateway.quote_reply = Err(ApiError::new(ErrorCode::InvalidArgument, "invalid"));
+    assert!(fixture.answer_call(first_index));
+    fixture.gateway.quote_reply = Ok(QuoteState::Sent);
+    fixture.expect_messages(&dealer, &["35=AI|117=Q1|297=5", "35=AI|117=Q3|297=5"]);
+    emit_state(&mut fixture, QuoteState::Lost);
+    fixture.expect_messages(&dealer, &["35=AJ|117=Q2|694=5"]);
+}
+
+#[test]
+fn report_the_expiry_of_a_price_with_the_longest_lifetime() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    let request = QuoteRequest { is_price_request: true, ..create_request(&[(FX_ID, Side::Buy)], "") };
+    fixture.gateway.emit_event(DEALER, EventKind::Request(request.clone()));
+    fixture.expect_messages(&dealer, &["35=R"]);
+    fixture.send_message(&mut dealer, &format_quote("Q1"));
+    fixture.expect_messages(&dealer, &[]);
+    fixture.advance_time(vireo_market::MAX_PRICE_LIFETIME_MS);
+    fixture
+        .gateway
+        .emit_event(DEALER, EventKind::Request(QuoteRequest { request_id: Digest([3; 32]), ..request }));
+    fixture.run_until_idle();
+    fixture.output.clear();
+
+    emit_state(&mut fixture, QuoteState::Expired);
+
+    fixture.expect_messages(&dealer, &["35=AJ|117=Q1|694=3"]);
+}
+
+#[test]
+fn never_report_the_copy_of_a_quote_as_unsent_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    fixture.send_message(&mut dealer, &format_quote("Q1"));
+    fixture.expect_messages(&dealer, &[]);
+    fixture.restart_process();
+    fixture.log_on(&mut dealer, "");
+    fixture.send_message(&mut dealer, &format!("{}|97=Y", format_quote("Q1")));
+    fixture.expect_messages(&dealer, &["35=A", "35=j|372=S|379=Q1|380=1"]);
+}
+
+#[test]
+fn forward_a_request_that_precedes_the_logon_after_a_restart() {
+    for has_other_session in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.acceptor.set_reconnection_period(true);
+        emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+        if has_other_session {
+            fixture.start_session(CLIENT);
+        }
+        let mut dealer = Peer { member: DEALER, connection: 0, next_sequence: 1 };
+        fixture.log_on(&mut dealer, "");
+        fixture.expect_messages(&dealer, &["35=A", "35=R"]);
+    }
 }

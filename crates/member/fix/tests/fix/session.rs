@@ -220,3 +220,83 @@ fn bound_the_reports_of_a_member_that_confirms_none() {
     fixture.send_message(&mut client, &format!("35=0|112={}", test_request.get_value(112)));
     fixture.submit_order(&mut client, "A1");
 }
+
+#[test]
+fn bound_the_log_entries_of_pipelined_resets() {
+    const REPORT_COUNT: usize = 10_000;
+    let mut fixture = Fixture::with_generation_bytes(1 << 30);
+    let mut peers = [CLIENT, OTHER_CLIENT, DEALER].map(|member| fixture.start_session(member));
+    for peer in &mut peers {
+        (0..REPORT_COUNT).for_each(|_| fixture.send_message(peer, "35=G"));
+    }
+    fixture.run_until_idle();
+    let first_index = fixture.log.len();
+    let inputs = peers.each_ref().map(|peer| {
+        let reset = create_frame(&fixture.add_header(peer, 1, "35=A|98=0|108=30|141=Y"));
+        Input::Received(peer.connection, reset.repeat(80))
+    });
+
+    fixture.deliver_inputs(inputs);
+    fixture.run_until_idle();
+
+    let max_byte_count = fixture.log[first_index..].iter().map(|(_, entry)| entry.len()).max().unwrap();
+    assert!(max_byte_count < 8 << 20, "an entry has {max_byte_count} bytes");
+    assert!(!fixture.is_connected(&peers[0]));
+    fixture.advance_time(1_000);
+    peers[0].next_sequence = 1;
+    fixture.log_on(&mut peers[0], "|141=Y");
+    fixture.run_until_idle();
+    let messages = fixture.take_messages(&peers[0]);
+    assert_eq!(messages.iter().filter(|message| message.matches_pattern("35=j|97=Y")).count(), REPORT_COUNT);
+}
+
+#[test]
+fn count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest() {
+    const REPORT_COUNT: u64 = 65_536;
+    let mut fixture = Fixture::with_generation_bytes(1 << 30);
+    let mut client = fixture.start_session(CLIENT);
+    (0..REPORT_COUNT).for_each(|_| fixture.send_message(&mut client, "35=G"));
+    fixture.advance_time(5_000);
+    fixture.run_until_idle();
+    let end_sequence: u64 = fixture.take_messages(&client).last().unwrap().get_value(112).parse().unwrap();
+    fixture.send_message(&mut client, &format!("35=0|112={end_sequence}"));
+    fixture.submit_order(&mut client, "A1");
+
+    let inputs: Vec<_> = (1..end_sequence)
+        .rev()
+        .map(|sequence| {
+            client.next_sequence += 1;
+            let request = fixture.add_header(
+                &client,
+                client.next_sequence - 1,
+                &format!("35=2|7={sequence}|16={sequence}"),
+            );
+            Input::Received(client.connection, create_frame(&request))
+        })
+        .collect();
+    fixture.deliver_inputs(inputs);
+    fixture.run_until_idle();
+    fixture.output.clear();
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2"));
+    fixture.expect_messages(&client, &["35=j|379=A2|380=4"]);
+}
+
+#[test]
+fn continue_at_the_next_frame_after_garbled_framing() {
+    for garbled in [
+        "\r\n",
+        "8=FIX.4.4|9=x|35=0|10=000|",
+        "8=FIX.4.4|9=2|35=0|10=000|",
+        "8=FIX.4.4|9=20|35=0|10=000|",
+        "8=FIX.4.4|35=0|9=5|10=000|",
+    ] {
+        let mut fixture = Fixture::new();
+        let client = fixture.start_session(CLIENT);
+        let frame = create_frame(&fixture.add_header(&client, 2, "35=1|112=ping"));
+        for byte in [garbled.replace('|', "\x01").into_bytes(), frame].concat() {
+            fixture.deliver_input(Input::Received(client.connection, vec![byte]));
+        }
+        fixture.expect_messages(&client, &["35=0|34=2|112=ping"]);
+    }
+}

@@ -1,6 +1,10 @@
 //! Maps a token to the member for which it acts.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::ensure;
 use vireo_crypto::{Digest, PublicKey};
@@ -36,17 +40,23 @@ impl Identity {
 pub struct Credentials {
     identities: Vec<Arc<Identity>>,
     identities_by_hash: HashMap<Digest, Arc<Identity>>,
+    /// The token hashes of the members that the market has not admitted.
+    unadmitted_hashes: HashSet<Digest>,
 }
 
 impl Credentials {
     /// Omits the members of `file` that `market` has not admitted.
     pub fn new(market: &Market, file: &MembersFile, sessions: &Sessions) -> anyhow::Result<Self> {
         let (mut identities, mut identities_by_hash) = (Vec::new(), HashMap::new());
+        let mut unadmitted_hashes = HashSet::new();
         for hosted in &file.members {
             let member = hosted.id.clone();
             let AccountKeys { address, viewing_key, .. } = AccountKeys::from_seed(&hosted.seed);
             let listed = market.get_member(&member).filter(|listed| listed.address == address);
-            let Some(role) = listed.map(|listed| listed.role) else { continue };
+            let Some(role) = listed.map(|listed| listed.role) else {
+                unadmitted_hashes.extend(&hosted.token_hashes);
+                continue;
+            };
             let (may_challenge, account) = (hosted.may_challenge, address.account);
             let identity = Arc::new(Identity {
                 member,
@@ -63,12 +73,17 @@ impl Credentials {
             }
             identities.push(identity);
         }
-        Ok(Self { identities, identities_by_hash })
+        Ok(Self { identities, identities_by_hash, unadmitted_hashes })
     }
 
     /// The lookup is by hash, so its timing reveals nothing about a valid token.
     pub fn authenticate(&self, token: &str) -> Option<&Arc<Identity>> {
         self.identities_by_hash.get(&hash_token(token))
+    }
+
+    /// Returns whether a market update could make `token` valid.
+    pub fn is_awaiting_admission(&self, token: &str) -> bool {
+        self.unadmitted_hashes.contains(&hash_token(token))
     }
 
     /// Returns every hosted member, with or without a token.

@@ -7,6 +7,7 @@ mod budget;
 mod connection;
 mod credentials;
 mod listener;
+mod readiness;
 mod sessions;
 mod slots;
 mod trades;
@@ -17,6 +18,7 @@ pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Identity};
 pub use listener::Listener;
+pub use readiness::{RECONNECTION_PERIOD, Readiness};
 pub use sessions::{SessionGuard, Sessions};
 pub use slots::ConnectionSlot;
 use tokio::sync::watch;
@@ -66,6 +68,7 @@ pub struct FrontEnd {
     pub client: GatewayClient,
     /// It changes before the core emits any event that depends on the change.
     pub directory: watch::Receiver<Directory>,
+    pub readiness: Readiness,
     pub configuration: Arc<Configuration>,
     /// The gateway's locked data directory, in which a front end may keep a subdirectory.
     pub data_directory: PathBuf,

@@ -1,0 +1,108 @@
+//! Messages that repeat or follow an order get answers that agree with its outcome.
+
+use vireo_gateway::api::Failure;
+use vireo_market::DateRoll;
+
+use crate::fixture::*;
+
+/// Asks for a price, and returns the order that accepts it.
+fn create_acceptance(fixture: &mut Fixture, client: &mut Peer, terms: &str) -> String {
+    fixture.send_message(client, &format!("35=R|131=P1|146=1|{terms}"));
+    let quote = fixture.expect_messages(client, &["35=S"]).remove(0);
+    format!("35=D|11=P1|{terms}|40=D|117={}|44={}", quote.get_value(117), quote.get_value(133))
+}
+
+#[test]
+fn answer_a_repeated_acceptance_with_its_trade_after_a_roll() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let acceptance = create_acceptance(&mut fixture, &mut client, "55=EUR/USD|54=1|38=1000");
+    fixture.send_message(&mut client, &acceptance);
+    fixture.expect_messages(&client, &["150=0"]);
+    fixture.gateway.start_trade("P1", "1.0837");
+    fixture.expect_messages(&client, &["150=F", "35=AK"]);
+    fixture.change_market(|spec| {
+        spec.history.rolls.push(DateRoll { previous_date: spec.settlement_date, ledger_time_ms: 1 });
+        spec.settlement_date = "2027-02-01".parse().unwrap();
+    });
+
+    fixture.send_message(&mut client, &acceptance);
+
+    fixture.expect_messages(&client, &["150=I|39=2|11=P1"]);
+}
+
+#[test]
+fn accept_a_terms_price_that_its_dealer_signs_rounded_up() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.gateway.requested_price = "1.102";
+    let acceptance = create_acceptance(&mut fixture, &mut client, "55=EUR/USD|54=2|38=15000000|15=USD");
+    fixture.send_message(&mut client, &acceptance);
+    fixture.expect_messages(&client, &["150=0"]);
+}
+
+#[test]
+fn answer_a_repeated_order_with_its_trade_after_its_trade_date() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order = format!("{FX_ORDER}|11=A1|75=20270128");
+    fixture.send_message(&mut client, &order);
+    fixture.expect_messages(&client, &["150=0"]);
+    fixture.gateway.start_trade("A1", "1.1");
+    fixture.expect_messages(&client, &["150=F", "35=AK"]);
+    fixture.time.utc.0 += 86_400_000;
+
+    fixture.send_message(&mut client, &order);
+
+    fixture.expect_messages(&client, &["150=I|39=2|11=A1"]);
+}
+
+#[test]
+fn give_the_current_status_in_the_reject_of_a_late_cancellation() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.gateway.advance_trade("A1", REJECTED);
+    fixture.expect_messages(&client, &["150=F", "150=H"]);
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["35=9|102=0|39=4"]);
+}
+
+#[test]
+fn reject_a_new_cancellation_of_a_cancelled_order() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["150=6"]);
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+    fixture.expect_messages(&client, &["150=4"]);
+    fixture.send_message(&mut client, "35=F|11=C2|41=A1");
+    fixture.expect_messages(&client, &["35=9|11=C2|102=0|39=4"]);
+}
+
+#[test]
+fn report_a_settled_order_as_filled_while_its_duplicate_is_in_progress() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order = format!("{FX_ORDER}|11=A1");
+    fixture.send_message(&mut client, &order);
+    fixture.expect_messages(&client, &["150=0"]);
+    fixture.gateway.start_trade("A1", "1.1");
+    fixture.expect_messages(&client, &["150=F", "35=AK"]);
+    for message in [&order, "35=H|11=A1|790=S1", &order] {
+        fixture.send_message(&mut client, message);
+    }
+    fixture.expect_messages(&client, &["150=I|39=2"; 3]);
+}
+
+#[test]
+fn refuse_an_unlisted_instrument_only_provisionally_during_the_catch_up() {
+    let mut fixture = Fixture::new();
+    let mut client = Peer { member: CLIENT, connection: 0, next_sequence: 1 };
+    fixture.acceptor.set_catching_up(true);
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, "35=D|11=A1|55=EUR/CHF|54=1|38=100|40=1");
+    fixture.expect_messages(&client, &["35=A", "35=j|379=A1|380=4"]);
+}
