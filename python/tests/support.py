@@ -42,13 +42,16 @@ class Sandbox:
     def get_gateway_name(self, member_id):
         return next(item["gateway"] for item in self.load_endpoints()["members"] if item["id"] == member_id)
 
-    def kill_node(self, name):
+    def find_process_id(self, name: str) -> int:
         command = [EXECUTABLE, "network", "status", "--directory", self.directory]
         rows = [
             line.split()
             for line in subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
         ]
-        process = os.pidfd_open(next(int(row[2]) for row in rows if row[0] == name))
+        return next(int(row[2]) for row in rows if row[0] == name)
+
+    def kill_node(self, name):
+        process = os.pidfd_open(self.find_process_id(name))
         signal.pidfd_send_signal(process, signal.SIGKILL)
         assert select.select([process], [], [], TIMEOUT_S)[0], f"{name} has not exited"
         os.close(process)

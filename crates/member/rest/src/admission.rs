@@ -33,12 +33,22 @@ pub(crate) async fn admit_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = Caller::authenticate(&service, request.headers())?;
+    let caller = Caller::authenticate(&service, request.headers()).await?;
     let member = caller.get_member();
     slot.assign_member(&member);
     let _permit = service.acquire_request_permit(&member)?;
     request.extensions_mut().insert(caller);
     run_within_budget(&service.budget, &member, request, next).await
+}
+
+/// Holds a request until the gateway has caught up, since an outdated market would refuse valid terms.
+pub(crate) async fn require_readiness(
+    State(service): State<Arc<Service>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    service.wait_until_ready().await?;
+    Ok(next.run(request).await)
 }
 
 pub(crate) async fn run_within_budget(

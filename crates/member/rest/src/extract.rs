@@ -8,8 +8,8 @@ use axum::{
     http::{HeaderMap, header, request::Parts},
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use vireo_gateway::front_end::{Directory, Identity};
-use vireo_market::{Market, MemberId};
+use vireo_gateway::front_end::Identity;
+use vireo_market::MemberId;
 
 use crate::{
     error::{Error, ErrorCode, Result},
@@ -20,19 +20,20 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
-    /// As of the start of the request.
-    pub market: Arc<Market>,
     pub service: Arc<Service>,
 }
 
 impl Caller {
-    pub fn authenticate(service: &Arc<Service>, headers: &HeaderMap) -> Result<Self> {
-        let create_error = |message| Error::new(ErrorCode::Unauthenticated, message);
+    pub async fn authenticate(service: &Arc<Service>, headers: &HeaderMap) -> Result<Self> {
         let token = get_bearer_token(headers)?;
-        let Directory { market, credentials } = service.directory.borrow().clone();
-        let identity = (credentials.authenticate(token).cloned())
-            .ok_or_else(|| create_error("the token belongs to no member of this gateway"))?;
-        Ok(Self { identity, market, service: service.clone() })
+        if service.directory.borrow().credentials.is_awaiting_admission(token) {
+            service.wait_until_ready().await?;
+        }
+        let identity =
+            service.directory.borrow().credentials.authenticate(token).cloned().ok_or_else(|| {
+                Error::new(ErrorCode::Unauthenticated, "the token belongs to no member of this gateway")
+            })?;
+        Ok(Self { identity, service: service.clone() })
     }
 
     pub fn get_member(&self) -> MemberId {

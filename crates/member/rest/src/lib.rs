@@ -37,9 +37,14 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { listener, client, directory, configuration, data_directory, .. } = front_end;
-    let router =
-        routes::create_router(Arc::new(Service::new(client, directory, configuration, data_directory)))?;
+    let FrontEnd { listener, client, directory, readiness, configuration, data_directory, .. } = front_end;
+    let router = routes::create_router(Arc::new(Service::new(
+        client,
+        directory,
+        readiness,
+        configuration,
+        data_directory,
+    )))?;
     serve_router(listener, router).await
 }
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use vireo_gateway::{
     api::GatewayClient,
-    front_end::{ByteBudget, Directory},
+    front_end::{ByteBudget, Directory, Readiness},
 };
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Configuration;
@@ -16,7 +16,7 @@ use crate::{
     events::Hub,
 };
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a read waits for its `min_height`.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A `min_height` that is further ahead is refused without waiting.
@@ -40,6 +40,7 @@ pub(crate) struct Service {
     /// May act for every hosted member, so each call must name the member of a [`crate::extract::Caller`].
     pub client: GatewayClient,
     pub directory: watch::Receiver<Directory>,
+    readiness: Readiness,
     pub configuration: Arc<Configuration>,
     pub data_directory: PathBuf,
     report_jobs: Semaphore,
@@ -59,14 +60,16 @@ impl Service {
     pub fn new(
         client: GatewayClient,
         directory: watch::Receiver<Directory>,
+        readiness: Readiness,
         configuration: Arc<Configuration>,
         data_directory: PathBuf,
     ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
-        let hub = Arc::new(Hub::new(client.clone(), directory.clone()));
+        let hub = Arc::new(Hub::new(client.clone(), directory.clone(), readiness.clone()));
         Self {
             client,
             directory,
+            readiness,
             configuration,
             data_directory,
             report_jobs: Semaphore::new(MAX_REPORT_JOBS),
@@ -76,6 +79,13 @@ impl Service {
         }
     }
 
+    /// Returns once the market has every update that preceded the start of the gateway.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        (tokio::time::timeout(CALL_TIMEOUT, self.readiness.wait_until_ready()).await.map(drop))
+            .map_err(|_| Error::new(ErrorCode::Unavailable, "the gateway is catching up"))
+    }
+
+    /// A reply of the core can name what an earlier market lacks, so its market must be taken after it.
     pub fn get_market(&self) -> Arc<Market> {
         self.directory.borrow().market.clone()
     }

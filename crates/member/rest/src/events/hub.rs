@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -11,7 +12,7 @@ use vireo_gateway::{
     api::{
         EventCursor, EventKind, EventPoll, GatewayClient, MemberEvent, OrderState, OrderStatus, TradeUpdate,
     },
-    front_end::Directory,
+    front_end::{Directory, RECONNECTION_PERIOD, Readiness},
 };
 use vireo_market::{Market, MemberId};
 
@@ -24,29 +25,54 @@ use crate::{
 /// For all members together. A package counts once for each of its lines.
 const MAX_RETAINED_LINES: usize = 1 << 17;
 
+struct QueuedEvent {
+    /// In the core's stream.
+    sequence: u64,
+    /// When the auction of a request that arrives with this event closes.
+    deadline: Instant,
+    body: Arc<EventBody>,
+}
+
 /// A reader's cursor counts only the events of its own queue, since the core's would reveal other members' activity.
 pub(super) struct Queue {
     /// The queue has every event of its member from this position in the core's stream on.
     start: EventCursor,
     /// The readers' sequence of the first of `events`.
     first_sequence: u64,
-    /// Each event with its sequence in the core's stream.
-    events: VecDeque<(u64, Arc<EventBody>)>,
+    events: VecDeque<QueuedEvent>,
 }
 
 impl Queue {
     /// Returns the events from a reader's `cursor` on, or `None` if some may be missing.
-    pub fn list_events(&self, cursor: EventCursor) -> Option<impl Iterator<Item = (u64, Arc<EventBody>)>> {
+    pub fn list_events(&self, cursor: EventCursor) -> Option<impl Iterator<Item = (u64, &Arc<EventBody>)>> {
         let first_index = cursor.sequence.checked_sub(self.first_sequence)? as usize;
         (cursor.epoch == self.start.epoch && first_index <= self.events.len())
-            .then(|| (cursor.sequence..).zip(self.events.range(first_index..).map(|(_, body)| body.clone())))
+            .then(|| (cursor.sequence..).zip(self.events.range(first_index..).map(|event| &event.body)))
     }
 
     /// Returns the reader's cursor for `core_cursor`, which the hub has reached, or `None` if events may be missing.
     fn convert_cursor(&self, core_cursor: EventCursor) -> Option<EventCursor> {
-        let index = self.events.partition_point(|(sequence, _)| *sequence < core_cursor.sequence);
+        let index = self.events.partition_point(|event| event.sequence < core_cursor.sequence);
         (core_cursor.epoch == self.start.epoch && core_cursor.sequence >= self.start.sequence)
             .then_some(EventCursor { sequence: self.first_sequence + index as u64, ..core_cursor })
+    }
+
+    /// Moves a reader's `cursor` back to the oldest earlier request whose auction is still open, if there is one.
+    pub fn include_open_requests(&self, cursor: EventCursor) -> EventCursor {
+        let now = Instant::now();
+        let recent_events =
+            self.events.iter().enumerate().rev().take_while(|(_, event)| now < event.deadline);
+        let sequence = recent_events
+            .filter(|(_, event)| matches!(*event.body, EventBody::Request(_)))
+            .map(|(index, _)| self.first_sequence + index as u64)
+            .fold(cursor.sequence, u64::min);
+        EventCursor { sequence, ..cursor }
+    }
+
+    fn evict_oldest_event(&mut self) {
+        let event = self.events.pop_front().expect("each arrival is in its queue");
+        self.start.sequence = event.sequence + 1;
+        self.first_sequence += 1;
     }
 
     /// Skips one sequence, so that no earlier cursor stays valid.
@@ -65,6 +91,7 @@ struct Queues {
 pub(crate) struct Hub {
     client: GatewayClient,
     directory: watch::Receiver<Directory>,
+    readiness: Readiness,
     queues: Mutex<Queues>,
     /// The sequence of the first event that no queue has received yet.
     next_sequence: watch::Sender<u64>,
@@ -73,9 +100,16 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
-    pub fn new(client: GatewayClient, directory: watch::Receiver<Directory>) -> Self {
+    pub fn new(client: GatewayClient, directory: watch::Receiver<Directory>, readiness: Readiness) -> Self {
         let queues = Mutex::new(Queues { start: EventCursor::END, by_member: HashMap::new() });
-        Self { client, directory, queues, next_sequence: watch::Sender::new(0), started: OnceCell::new() }
+        Self {
+            client,
+            directory,
+            readiness,
+            queues,
+            next_sequence: watch::Sender::new(0),
+            started: OnceCell::new(),
+        }
     }
 
     fn get_queue(&self, member: &MemberId) -> watch::Sender<Queue> {
@@ -88,9 +122,14 @@ impl Hub {
     /// Returns the queue of `member`, whose start is no later than any stream head that is read afterwards.
     pub(super) async fn subscribe(self: &Arc<Self>, member: &MemberId) -> Result<watch::Receiver<Queue>> {
         let start_polling = async || -> Result<()> {
-            let cursor = self.client.get_stream_head(member.clone(), 0).await?.live_cursor;
+            let mut cursor = self.client.get_stream_head(member.clone(), 0).await?.live_cursor;
+            let reconnection_end = self.readiness.wait_until_ready().await + RECONNECTION_PERIOD;
+            // The core emits the requests that arrived during a restart before any reader can subscribe.
+            if Instant::now() < reconnection_end + self.get_quote_timeout() {
+                cursor.sequence = 0;
+            }
             self.clear_queues(cursor);
-            tokio::spawn(self.clone().poll_events(cursor));
+            tokio::spawn(self.clone().poll_events(cursor, reconnection_end));
             Ok(())
         };
         self.started.get_or_try_init(start_polling).await?;
@@ -114,6 +153,10 @@ impl Hub {
         Ok(Cursor { ledger_sequence: head.event_count, failure_tag: head.last_failure_tag, live })
     }
 
+    fn get_quote_timeout(&self) -> Duration {
+        Duration::from_millis(self.directory.borrow().market.quote_timeout_ms)
+    }
+
     fn clear_queues(&self, start: EventCursor) {
         let mut queues = self.queues.lock();
         queues.start = start;
@@ -122,7 +165,7 @@ impl Hub {
         }
     }
 
-    async fn poll_events(self: Arc<Self>, mut cursor: EventCursor) {
+    async fn poll_events(self: Arc<Self>, mut cursor: EventCursor, reconnection_end: Instant) {
         let mut certificates = BTreeMap::new();
         // The queue and the line count of each retained event, oldest first.
         let (mut arrivals, mut line_count) = (VecDeque::<(watch::Sender<Queue>, usize)>::new(), 0);
@@ -147,10 +190,12 @@ impl Hub {
                 self.clear_queues(EventCursor { sequence: first_sequence, ..cursor });
             }
             let market = self.directory.borrow().market.clone();
+            let deadline = Instant::now().max(reconnection_end) + self.get_quote_timeout();
             for (sequence, event) in (first_sequence..).zip(events) {
                 let (queue, event_line_count) = (self.get_queue(&event.member), count_lines(&event.kind));
                 if let Some(body) = create_body(&market, event) {
-                    queue.send_modify(|queue| queue.events.push_back((sequence, Arc::new(body))));
+                    let event = QueuedEvent { sequence, deadline, body: Arc::new(body) };
+                    queue.send_modify(|queue| queue.events.push_back(event));
                     arrivals.push_back((queue, event_line_count));
                     line_count += event_line_count;
                 }
@@ -160,8 +205,7 @@ impl Hub {
             {
                 line_count -= event_line_count;
                 queue.send_if_modified(|queue| {
-                    let (sequence, _) = queue.events.pop_front().expect("each arrival is in its queue");
-                    queue.start.sequence = sequence + 1;
+                    queue.evict_oldest_event();
                     false
                 });
             }

@@ -1,6 +1,6 @@
 //! One reader's progress through its member's events.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use tokio::sync::watch;
 use vireo_gateway::{api::EventCursor, front_end::Identity};
@@ -61,29 +61,38 @@ impl Subscription {
     /// Returns up to `max_count` events, and none only if the reader has them all.
     pub async fn read_events(&mut self, max_count: usize) -> Result<Vec<Event>> {
         loop {
-            let events = match self.replay_end {
-                Some(end) if self.cursor.ledger_sequence < end.ledger_sequence => {
-                    self.replay_ledger(&end, max_count).await?
+            let Some(end) = self.replay_end else {
+                if let Some(events) = self.read_live_events(max_count) {
+                    return Ok(events);
                 }
-                Some(end) if self.cursor.failure_tag < end.failure_tag => {
-                    self.replay_failures(&end, max_count).await?
-                }
-                Some(end) => {
-                    (self.cursor.live, self.replay_end) = (end.live, None);
-                    continue;
-                }
-                None => match self.read_live_events(max_count) {
-                    Some(events) => return Ok(events),
-                    None => {
-                        let end = self.service.hub.read_end_cursor(&self.identity.member).await?;
-                        (self.cursor.live, self.replay_end) = (None, Some(end));
-                        continue;
-                    }
-                },
+                let end = self.service.hub.read_end_cursor(&self.identity.member).await?;
+                (self.cursor.live, self.replay_end) = (None, Some(end));
+                continue;
             };
+            let mut events = if self.cursor.ledger_sequence < end.ledger_sequence {
+                self.replay_ledger(&end, max_count).await?
+            } else if self.cursor.failure_tag < end.failure_tag {
+                self.replay_failures(&end, max_count).await?
+            } else {
+                Vec::new()
+            };
+            if self.cursor.ledger_sequence >= end.ledger_sequence
+                && self.cursor.failure_tag >= end.failure_tag
+            {
+                self.finish_replay(&end, events.last_mut());
+            }
             if !events.is_empty() {
                 return Ok(events);
             }
+        }
+    }
+
+    /// Gives `last_event` a live cursor, since a reader that resumes from any other starts a new replay.
+    fn finish_replay(&mut self, end: &Cursor, last_event: Option<&mut Event>) {
+        self.cursor.live = end.live.map(|live| self.queue.borrow().include_open_requests(live));
+        self.replay_end = None;
+        if let Some(event) = last_event {
+            event.cursor = self.format_cursor();
         }
     }
 
@@ -100,15 +109,27 @@ impl Subscription {
     /// Returns `None` if the hub no longer has, or never had, every event from the cursor on.
     fn read_live_events(&mut self, max_count: usize) -> Option<Vec<Event>> {
         let (live, Cursor { ledger_sequence, failure_tag, .. }) = (self.cursor.live?, self.cursor);
-        // A cursor from a gateway that was further ahead has passed some ledger events and failures of this one.
+        // After a replay, or at a gateway that was further ahead, a cursor has passed durable events of the queue.
         let is_new = |body: &EventBody| {
             body.get_ledger_sequence().is_none_or(|sequence| sequence >= ledger_sequence)
                 && get_failure_tag(body).is_none_or(|tag| Some(tag) > failure_tag)
         };
-        let events: Vec<_> = (self.queue.borrow_and_update().list_events(live)?)
-            .filter(|(_, body)| is_new(body))
+        let queue = self.queue.borrow_and_update();
+        // An order's provisional status must not follow a later durable one.
+        let last_passed_sequence = LazyCell::new(|| {
+            let durable_events = queue.list_events(live)?.filter(|(_, body)| is_durable(body));
+            durable_events.take_while(|(_, body)| !is_new(body)).last().map(|(sequence, _)| sequence)
+        });
+        let is_superseded = |sequence, body: &EventBody| {
+            matches!(body, EventBody::Order(_)) && Some(sequence) < *last_passed_sequence
+        };
+        let events: Vec<_> = (queue.list_events(live)?)
+            .filter(|(sequence, body)| is_new(body) && !is_superseded(*sequence, body))
             .take(max_count)
+            .map(|(sequence, body)| (sequence, body.clone()))
             .collect();
+        drop(last_passed_sequence);
+        drop(queue);
         let pass_event = |(sequence, body)| {
             self.cursor.live = Some(EventCursor { sequence: sequence + 1, ..live });
             self.pass_event(body)
@@ -151,6 +172,10 @@ impl Subscription {
         }
         Ok(events)
     }
+}
+
+fn is_durable(body: &EventBody) -> bool {
+    body.get_ledger_sequence().is_some() || get_failure_tag(body).is_some()
 }
 
 fn get_failure_tag(body: &EventBody) -> Option<u64> {

@@ -3,7 +3,13 @@
 mod model;
 mod routes;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::Context;
 use axum::{
@@ -49,6 +55,8 @@ struct Document;
 struct IssuerService {
     client: IssuerClient,
     market: watch::Receiver<Arc<Market>>,
+    /// Whether the core has caught up. Until then `market` may lack updates.
+    is_ready: AtomicBool,
     token_hash: Digest,
     /// The name under which the operator's connections and bytes are counted.
     operator: MemberId,
@@ -71,6 +79,7 @@ pub async fn serve_issuer(
     let service = Arc::new(IssuerService {
         client: client.with_call_timeout(CALL_TIMEOUT),
         market,
+        is_ready: AtomicBool::new(false),
         token_hash: hash_token(Token::for_issuer(&config.load_secret()?, &operator_key).expose_text()),
         operator: "operator".parse()?,
         budget: ByteBudget::default(),
@@ -98,6 +107,10 @@ async fn admit_request(
         return Err(Error::new(ErrorCode::Unauthenticated, "the token is not that of this issuer"));
     }
     slot.assign_member(&service.operator);
+    if !service.is_ready.load(Ordering::Acquire) {
+        service.client.get_supply(0).await?;
+        service.is_ready.store(true, Ordering::Release);
+    }
     run_within_budget(&service.budget, &service.operator, request, next).await
 }
 

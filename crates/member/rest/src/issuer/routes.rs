@@ -12,7 +12,7 @@ use vireo_protocol::Nullifier;
 use super::{IssuerService, model::*};
 use crate::{
     error::{Error, ErrorResponse, Result},
-    extract::{Body, Path, Query},
+    extract::{Body, NoFields, Path, Query},
     model::Page,
     routes::parameters::{ReadParameters, parse_cursor, parse_limit, parse_wait},
 };
@@ -31,6 +31,7 @@ type Service = State<Arc<IssuerService>>;
     ))]
 pub(super) async fn submit_deposit(
     service: Service,
+    _: Query<NoFields>,
     Body(deposit): Body<NewDeposit>,
 ) -> Result<Json<Applied>> {
     let deposits = vec![deposit.parse(&service.get_market())?];
@@ -48,6 +49,7 @@ pub(super) async fn submit_deposit(
     ))]
 pub(super) async fn submit_deposit_batch(
     service: Service,
+    _: Query<NoFields>,
     Body(batch): Body<DepositBatch>,
 ) -> Result<Json<Applied>> {
     let market = service.get_market();
@@ -110,6 +112,7 @@ pub(super) async fn list_withdrawals(
 pub(super) async fn approve_withdrawal(
     service: Service,
     Path(withdrawal): Path<Nullifier>,
+    _: Query<NoFields>,
     Body(decision): Body<Decision>,
 ) -> Result<Json<Applied>> {
     Ok(Json(Applied {
@@ -128,6 +131,7 @@ pub(super) async fn approve_withdrawal(
 pub(super) async fn reject_withdrawal(
     service: Service,
     Path(withdrawal): Path<Nullifier>,
+    _: Query<NoFields>,
     Body(decision): Body<Decision>,
 ) -> Result<Json<Applied>> {
     Ok(Json(Applied {

@@ -10,7 +10,7 @@ use super::{find_instrument, parse_price};
 use crate::error::{Error, Result};
 
 /// Every bound is inclusive, and an absent one does not apply.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct InstrumentLimits {
     #[schema(value_type = String, example = "ZZ0000000016")]
@@ -27,7 +27,7 @@ pub(crate) struct InstrumentLimits {
 /// The gateway declines in place of a quote that breaks a limit, whichever API the quote came through.
 /// `instruments` also bound the member's own orders: a buy by `max_price`, a sale by `min_price`, and both by
 /// `max_quantity`.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Limits {
     /// How long the ledger honours any quote, at most. The minimum is `quote_timeout_ms` plus 1000.

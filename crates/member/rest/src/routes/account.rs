@@ -26,7 +26,8 @@ pub(super) async fn get_balances(
     Query(parameters): Query<ReadParameters>,
 ) -> Result<Json<Balances>> {
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
-    Ok(Json(Balances::new(&caller.market, caller.client.get_balances(caller.get_member(), 0).await?)?))
+    let balances = caller.client.get_balances(caller.get_member(), 0).await?;
+    Ok(Json(Balances::new(&caller.get_market(), balances)?))
 }
 
 async fn submit_payment(caller: &Caller, payment: NewPayment) -> Result<Json<Receipt>> {
@@ -46,7 +47,7 @@ pub(super) async fn submit_transfer(
     _: Query<NoFields>,
     Body(transfer): Body<NewTransfer>,
 ) -> Result<Json<Receipt>> {
-    submit_payment(&caller, transfer.parse(&caller.market)?).await
+    submit_payment(&caller, transfer.parse(&caller.get_market())?).await
 }
 
 /// Withdraw cash or bonds to their issuer
@@ -61,7 +62,7 @@ pub(super) async fn submit_withdrawal(
     _: Query<NoFields>,
     Body(withdrawal): Body<NewWithdrawal>,
 ) -> Result<Json<Receipt>> {
-    submit_payment(&caller, withdrawal.parse(&caller.market)?).await
+    submit_payment(&caller, withdrawal.parse(&caller.get_market())?).await
 }
 
 /// List the receipts of the member's account, oldest first

@@ -12,7 +12,8 @@ use crate::{
 #[utoipa::path(get, path = "/v1/controls", tag = "dealers",
     responses((status = 200, description = "The controls in force.", body = Controls)))]
 pub(super) async fn get_controls(caller: Caller) -> Result<Json<Controls>> {
-    Ok(Json(Controls::new(&caller.market, caller.client.get_controls(caller.get_member()).await?)))
+    let controls = caller.client.get_controls(caller.get_member()).await?;
+    Ok(Json(Controls::new(&caller.get_market(), controls)))
 }
 
 /// Replace all the member's limits
@@ -23,9 +24,13 @@ pub(super) async fn set_limits(
     _: Query<NoFields>,
     Body(limits): Body<Limits>,
 ) -> Result<Json<Controls>> {
+    // The market of a starting gateway may still lack an instrument.
+    if limits.clone().parse(&caller.get_market()).is_err() {
+        caller.wait_until_ready().await?;
+    }
     let controls =
-        caller.client.set_dealer_limits(caller.get_member(), limits.parse(&caller.market)?).await?;
-    Ok(Json(Controls::new(&caller.market, controls)))
+        caller.client.set_dealer_limits(caller.get_member(), limits.parse(&caller.get_market())?).await?;
+    Ok(Json(Controls::new(&caller.get_market(), controls)))
 }
 
 /// Turn the kill switch on or off
@@ -40,7 +45,7 @@ pub(super) async fn set_kill_switch(
     Body(switch): Body<KillSwitch>,
 ) -> Result<Json<Controls>> {
     let controls = caller.client.set_kill_switch(caller.get_member(), switch.is_on).await?;
-    Ok(Json(Controls::new(&caller.market, controls)))
+    Ok(Json(Controls::new(&caller.get_market(), controls)))
 }
 
 /// Get the venues that the member trusts

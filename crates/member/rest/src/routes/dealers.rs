@@ -85,7 +85,7 @@ async fn send_answer(caller: &Caller, request_id: Digest, quote: Option<NewQuote
     let state = match quote {
         Some(quote) => {
             let instruments = client.list_request_instruments(member.clone(), request_id).await?;
-            let prices = quote.parse_prices(&caller.market, &instruments)?;
+            let prices = quote.parse_prices(&caller.get_market(), &instruments)?;
             client.submit_expiring_quote(member, request_id, prices, quote.lifetime_ms).await?
         }
         None => client.decline_request(member, request_id).await?,

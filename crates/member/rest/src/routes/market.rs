@@ -18,21 +18,19 @@ pub(super) async fn get_status(
 ) -> Result<Json<Status>> {
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
     let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
+    let market = caller.get_market();
     Ok(Json(Status {
         member_id: caller.identity.member.to_string(),
         role: caller.identity.role.into(),
-        is_suspended: caller
-            .market
-            .get_member(&caller.identity.member)
-            .is_some_and(|member| member.is_suspended),
+        is_suspended: market.get_member(&caller.identity.member).is_some_and(|member| member.is_suspended),
         network_id: caller.configuration.get_network_id().to_string(),
         complete: head.complete.into(),
-        settlement_date: caller.market.settlement_date.to_string(),
-        time_zone: caller.market.calendar.time_zone.as_str().to_owned(),
-        currency_values: (caller.market.reference_data.currency_values.iter())
+        settlement_date: market.settlement_date.to_string(),
+        time_zone: market.calendar.time_zone.as_str().to_owned(),
+        currency_values: (market.reference_data.currency_values.iter())
             .map(|(&currency, &value)| CurrencyValue { currency, value })
             .collect(),
-        quote_timeout_ms: caller.market.quote_timeout_ms,
+        quote_timeout_ms: market.quote_timeout_ms,
         challenge_window_ms: caller.configuration.parameters.challenge_window_ms,
         response_window_ms: caller.configuration.parameters.response_window_ms,
     }))
@@ -46,8 +44,8 @@ pub(super) async fn list_instruments(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Instrument>>> {
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    page.select_page(&caller.market.instruments, |instrument| Instrument::new(&caller.market, instrument))
-        .map(Json)
+    let market = caller.get_market();
+    page.select_page(&market.instruments, |instrument| Instrument::new(&market, instrument)).map(Json)
 }
 
 /// List the dealers and clients
@@ -58,5 +56,6 @@ pub(super) async fn list_members(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Member>>> {
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    page.select_page(&caller.market.members, Member::from).map(Json)
+    let market = caller.get_market();
+    page.select_page(&market.members, Member::from).map(Json)
 }

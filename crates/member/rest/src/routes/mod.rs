@@ -33,7 +33,7 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    admission::admit_request,
+    admission::{admit_request, require_readiness},
     error::{Error, ErrorCode, ErrorResponse},
     service::Service,
 };
@@ -93,9 +93,6 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(dealers::submit_answers))
         .routes(routes!(dealers::submit_quote))
         .routes(routes!(dealers::decline_request))
-        .routes(routes!(controls::get_controls))
-        .routes(routes!(controls::set_limits))
-        .routes(routes!(controls::set_kill_switch))
         .routes(routes!(controls::get_venues, controls::set_venues))
         .routes(routes!(account::get_balances))
         .routes(routes!(account::submit_transfer))
@@ -105,6 +102,11 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(account::challenge_claims))
         .routes(routes!(events::list_events))
         .routes(routes!(events::stream_events))
+        .route_layer(from_fn_with_state(service.clone(), require_readiness))
+        // The controls also work while the ledger is unreachable.
+        .routes(routes!(controls::get_controls))
+        .routes(routes!(controls::set_limits))
+        .routes(routes!(controls::set_kill_switch))
         .route_layer(from_fn_with_state(service.clone(), admit_request));
     complete_router(router, service)
 }

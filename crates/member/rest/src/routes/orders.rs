@@ -42,7 +42,7 @@ pub(super) async fn submit_order(
     Query(parameters): Query<OrderParameters>,
     Body(order): Body<NewOrder>,
 ) -> Result<Json<Order>> {
-    let order = order.parse(&caller.market)?;
+    let order = order.parse(&caller.get_market())?;
     report_order(&caller, parameters, async {
         Ok(caller.client.submit_order(caller.get_member(), order).await?)
     })

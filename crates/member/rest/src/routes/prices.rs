@@ -1,5 +1,7 @@
 //! A client's price requests, and its acceptance of one price.
 
+use std::time::Duration;
+
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,6 +14,7 @@ use crate::{
     error::{ErrorResponse, Result},
     extract::{Body, Caller, NoFields, Path, Query},
     model::{NewOrder, Order, Price},
+    service::CALL_TIMEOUT,
 };
 
 #[derive(Serialize, ToSchema)]
@@ -95,8 +98,13 @@ pub(super) async fn request_prices(
     _: Query<NoFields>,
     Body(order): Body<NewOrder>,
 ) -> Result<Json<PriceRequest>> {
-    let report = caller.client.request_prices(caller.get_member(), order.parse(&caller.market)?).await?;
-    Ok(Json(PriceRequest::new(&caller.market, report)))
+    let market = caller.get_market();
+    let client = caller
+        .client
+        .clone()
+        .with_call_timeout(Duration::from_millis(market.quote_timeout_ms) + CALL_TIMEOUT);
+    let report = client.request_prices(caller.get_member(), order.parse(&market)?).await?;
+    Ok(Json(PriceRequest::new(&caller.get_market(), report)))
 }
 
 /// Get the answers to a price request
@@ -111,7 +119,7 @@ pub(super) async fn get_prices(
     _: Query<NoFields>,
 ) -> Result<Json<PriceRequest>> {
     let report = caller.client.get_prices(caller.get_member(), order_id).await?;
-    Ok(Json(PriceRequest::new(&caller.market, report)))
+    Ok(Json(PriceRequest::new(&caller.get_market(), report)))
 }
 
 /// Accept one dealer's price
