@@ -30,6 +30,8 @@ pub const NO_MATCH_MARGIN_MS: u64 = 200;
 pub const MAX_EXTENSION_MS: u64 = 3_000;
 /// Any extension but the first leaves this much of the order's lifetime for settlement.
 pub const SETTLEMENT_RESERVE_MS: u64 = 3_000;
+/// How long a [`ToVenue::Revoking`] delays a match.
+pub const REVOCATION_WAIT_MS: u64 = 1_000;
 /// Bounds the orders, requests or responses of one message.
 pub const MAX_ITEMS_PER_MESSAGE: usize = 128;
 /// Bounds the orders of a [`ToVenue::Poll`]. One is enough to expose a leader that withholds outcomes.
@@ -62,6 +64,9 @@ pub enum ToVenue {
     Certificate(DecisionCertificate),
     /// For the node to relay to the gateway of the message's recipient.
     Price(Signed<PriceMessage>),
+    /// The client's gateway is about to spend the notes of this order. If its auction is open, the coordinator checks
+    /// them again after [`REVOCATION_WAIT_MS`], and makes no match before that.
+    Revoking { order_digest: Digest },
 }
 
 impl Message for ToVenue {

@@ -1,8 +1,8 @@
 //! Excludes a counterparty whose matches the ledger keeps refusing.
 //!
-//! A correct member causes refusals too: its quotes share notes, it cancels orders, or a fault delays a split. Those
-//! come in bursts, or are few among its trades. So a burst counts as one refusal, and trades offset refusals. See
-//! `journal/auction-abuse.md`.
+//! Only refusals that no other member can cause are counted. A fault can still cause them, by delaying a split or a
+//! revocation, but those come in bursts or are few among a member's trades. So a burst counts as one refusal, and trades
+//! offset refusals. See `journal/auction-abuse.md`.
 
 use std::hash::Hash;
 
@@ -61,6 +61,15 @@ impl<K: Eq + Hash> RefusalHistory<K> {
 
     /// Returns the duration of the exclusion that this refusal starts, if it starts one.
     pub fn record_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
+        self.add_debt(now_ms, key, BURST_DEBT)
+    }
+
+    /// Like [`Self::record_refusal`], and also counts the uncounted refusal that this one repeats.
+    pub fn record_repeated_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
+        self.add_debt(now_ms, key, 2 * BURST_DEBT)
+    }
+
+    fn add_debt(&mut self, now_ms: u64, key: K, debt: u32) -> Option<u64> {
         let (history, mut exclusion_ms) = (self.0.entry(key).or_default(), None);
         if now_ms >= history.burst_end_ms + DEBT_LIFETIME_MS {
             history.debt = 0;
@@ -70,9 +79,9 @@ impl<K: Eq + Hash> RefusalHistory<K> {
             exclusion_ms = (history.debt.checked_sub(max_debt))
                 .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
             history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
-            (history.burst_debt, history.burst_end_ms) = (history.debt + BURST_DEBT, now_ms + BURST_MS);
+            (history.burst_debt, history.burst_end_ms) = (history.debt + debt, now_ms + BURST_MS);
         }
-        history.debt = history.burst_debt.min(history.debt + BURST_DEBT);
+        history.debt = history.burst_debt.min(history.debt + debt);
         exclusion_ms
     }
 }

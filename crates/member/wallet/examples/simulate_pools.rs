@@ -206,9 +206,11 @@ impl Model {
                     member == orders[order].dealers[0] && self.retry_counts.contains_key(&order);
                 let result = match lease {
                     None => allocator.request(now_ms, order, &needs),
-                    Some(_) if has_collided => allocator.request_after_collision(now_ms, order, &needs),
                     Some(lease) => allocator.request_on_lease(order, &needs, lease),
                 };
+                if has_collided {
+                    allocator.request_exclusive_notes(order);
+                }
                 self.unfunded_count += usize::from(result.is_err());
                 vec![member]
             }

@@ -59,13 +59,15 @@ struct Reservation {
     parts: Vec<(Need, Vec<GroupId>)>,
     /// With a lease, the reservation itself holds its inputs only while it is matched.
     lease: Option<LeaseId>,
+    /// Whether a quote on `lease` has requested exclusive notes.
+    is_exclusive: bool,
     is_matched: bool,
     has_won: bool,
 }
 
 impl Reservation {
     fn new(ticket: u64, parts: Vec<(Need, Vec<GroupId>)>) -> Self {
-        Self { ticket, parts, lease: None, is_matched: false, has_won: false }
+        Self { ticket, parts, lease: None, is_exclusive: false, is_matched: false, has_won: false }
     }
 
     fn list_inputs(&self) -> Vec<GroupId> {
@@ -107,9 +109,9 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
     pub fn apply_change(&mut self, change: NoteChange) {
         match change {
             NoteChange::Added { asset, group, amount } => {
-                self.update_pool(asset, |pool| pool.notes.insert(group, amount))
+                self.update_pool(asset, |pool| pool.add_note(group, amount))
             }
-            NoteChange::Removed { asset, group } => self.update_pool(asset, |pool| pool.notes.remove(group)),
+            NoteChange::Removed { asset, group } => self.update_pool(asset, |pool| pool.remove_note(group)),
         }
     }
 
@@ -167,15 +169,6 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
     pub fn is_waiting(&self, holder: H) -> bool {
         let reservation = self.reservations.get(&holder);
         reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))
-    }
-
-    /// Returns whether [`Self::share_notes`] could grant `holder` the inputs of a split in progress.
-    pub fn is_waiting_for_split(&self, holder: H) -> bool {
-        let mut parts = self.reservations.get(&holder).into_iter().flat_map(|reservation| &reservation.parts);
-        parts.any(|(need, inputs)| {
-            let pool = &self.pools[&need.asset];
-            pool.is_splitting() && (inputs.is_empty() || !pool.notes.contains_all(inputs))
-        })
     }
 
     /// Ends the wait of `holder` by granting it notes that others may hold too.
@@ -242,11 +235,14 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
 
     /// Ends the request or the reservation of `holder`, if it has one.
     pub fn release(&mut self, holder: H) {
-        let Some(Reservation { ticket, parts, lease, is_matched, has_won }) =
+        let Some(Reservation { ticket, parts, lease, is_exclusive, is_matched, has_won }) =
             self.reservations.remove(&holder)
         else {
             return;
         };
+        for (need, _) in parts.iter().filter(|_| is_exclusive) {
+            self.update_pool(need.asset, |pool| pool.release_exclusive_note(ticket));
+        }
         let weight = match (lease, is_matched) {
             (Some(_), false) => return,
             (Some(lease), true) => {

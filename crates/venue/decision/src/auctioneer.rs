@@ -6,7 +6,7 @@ use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Auction, Order, Response, Unmatched, check_response,
-    messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, ToMember, ToVenue},
+    messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, REVOCATION_WAIT_MS, ToMember, ToVenue},
 };
 use vireo_protocol::rpc::ReadResult;
 use vireo_rounds::ROUND_INTERVAL_MS;
@@ -124,6 +124,22 @@ impl Auctioneer {
         let tracked = self.book.get_mut(&verified.order_digest).expect("the auction was just merged");
         tracked.no_match_reason = Some(reason);
         self.requests.has_dealer_outage(context, tracked)
+    }
+
+    /// Gives the client of an open auction time to spend its notes, once, so that no match of it is refused.
+    pub fn await_revocation(&mut self, context: &Context, gateway: PublicKey, order_digest: &Digest) {
+        if let Some(tracked) = self.book.get_mut(order_digest)
+            && tracked.get_state() == AuctionState::Collecting
+            && tracked.revocation_deadline_ms.is_none()
+            && context.committee.find_client_gateway(tracked.get_order()) == Some(gateway)
+        {
+            let deadline_ms = *tracked.revocation_deadline_ms.insert(context.now_ms + REVOCATION_WAIT_MS);
+            tracked.no_match_ms = tracked.no_match_ms.max(deadline_ms);
+            if tracked.funding == FundingState::Confirmed {
+                tracked.funding = FundingState::Unchecked;
+            }
+            self.update_timer(context.now_ms, order_digest);
+        }
     }
 
     /// Stops coordinating the auction, until a gateway asks again.

@@ -72,6 +72,8 @@ pub(crate) struct TrackedAuction {
     /// The no-match result that this member has sent to the client.
     pub no_match_reason: Option<Unmatched>,
     pub funding: FundingState,
+    /// Once the client has announced a revocation, the time before which its notes are not confirmed.
+    pub revocation_deadline_ms: Option<u64>,
     /// Whether the client's gateway has called the order overdue, so that some members are likely to be faulty.
     pub is_overdue: bool,
     /// The coordinators to which this member relays the responses that it watches for.
@@ -212,6 +214,7 @@ impl Book {
                 completed_ms: None,
                 no_match_reason: None,
                 funding: FundingState::Unchecked,
+                revocation_deadline_ms: None,
                 is_overdue: false,
                 relay_recipients: MemberSet::default(),
                 excluded_dealers: 0,

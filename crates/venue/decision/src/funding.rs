@@ -142,6 +142,9 @@ impl FundingChecks {
             };
             let previous_state = tracked.funding;
             match update {
+                NoteUpdate::Unspent(_) if tracked.revocation_deadline_ms > Some(context.now_ms) => {
+                    self.queue.push(order_digest)
+                }
                 NoteUpdate::Unspent(_) => tracked.funding = FundingState::Confirmed,
                 // Any member can start a tally, also of a note that the order does not name.
                 NoteUpdate::Missing((_, note_id)) if has_input(tracked.get_order(), &note_id) => {

@@ -187,6 +187,9 @@ impl DecisionCore {
             }
             ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
             ToVenue::Price(message) => return relay_price(context, sender, message),
+            ToVenue::Revoking { order_digest } => {
+                return auctioneer.await_revocation(context, sender, &order_digest);
+            }
             ToVenue::Certificate(certificate) => {
                 if context.committee.get_venue().instruction_nodes.contains(&sender) {
                     endorser.handle_certificate(context, auctioneer, certificate);

@@ -69,6 +69,7 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
         ToVenue::FetchDecisions { claims } => {
             (claims.len() <= MAX_FETCHED_DECISIONS).then_some(CLAIM_COST * claims.len())
         }
+        ToVenue::Revoking { .. } => Some(MESSAGE_COST),
         // The recipient of a price message verifies it, so this also bounds the work that a relay passes on.
         ToVenue::Certificate(_) | ToVenue::Price(_) => Some(VERIFICATION_COST),
     }

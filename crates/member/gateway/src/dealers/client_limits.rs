@@ -22,6 +22,14 @@ const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
 /// A hosted dealer and the account of a client.
 pub(super) type Pair = (AccountIndex, PublicKey);
 
+/// A total of a dealer's notes with which a request's need is compared.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Boundary {
+    Holding,
+    /// The holding without its exclusive notes.
+    SharedNotes,
+}
+
 #[derive(Default)]
 pub(super) struct ClientLimits {
     unfilled_requests: Budgets<Pair>,
@@ -33,9 +41,9 @@ pub(super) struct ClientLimits {
     /// The keys of `duplicate_times`, oldest first.
     duplicate_queue: VecDeque<Nullifier>,
     /// The digests of the lines of each pair's boundary requests for an asset.
-    boundary_requests: HashMap<(Pair, AssetId), Vec<Digest>>,
+    boundary_requests: HashMap<(Pair, AssetId, Boundary), Vec<Digest>>,
     /// When each entry of `boundary_requests` is removed, oldest first.
-    boundary_expiries: VecDeque<(u64, (Pair, AssetId))>,
+    boundary_expiries: VecDeque<(u64, (Pair, AssetId, Boundary))>,
 }
 
 fn get_unfilled_budget(context: &Context, dealer: AccountIndex) -> Budget {
@@ -72,8 +80,11 @@ impl ClientLimits {
     pub fn record_trade(&mut self, pair: Pair, lines: &[RequestLine], assets: impl Iterator<Item = AssetId>) {
         self.record_match(pair);
         self.refusals.record_trade(pair);
-        for asset in assets {
-            if let Some(digests) = self.boundary_requests.get_mut(&(pair, asset)) {
+        self.expired_matches.record_trade(pair);
+        for key in assets.flat_map(|asset| {
+            [Boundary::Holding, Boundary::SharedNotes].map(|boundary| (pair, asset, boundary))
+        }) {
+            if let Some(digests) = self.boundary_requests.get_mut(&key) {
                 let traded_digest = compute_lines_digest(lines);
                 digests.retain(|digest| *digest != traded_digest);
             }
@@ -124,7 +135,7 @@ impl ClientLimits {
         pair: Pair,
         lines: &[RequestLine],
         need: &Need,
-        holding: u128,
+        (boundary, holding): (Boundary, u128),
     ) -> bool {
         if need.amount.checked_ilog2() != holding.checked_ilog2() {
             return true;
@@ -133,9 +144,9 @@ impl ClientLimits {
         {
             self.boundary_requests.remove(&key);
         }
-        let entry = self.boundary_requests.entry((pair, need.asset));
+        let entry = self.boundary_requests.entry((pair, need.asset, boundary));
         if matches!(entry, Entry::Vacant(_)) {
-            self.boundary_expiries.push_back((now_ms + BOUNDARY_PERIOD_MS, (pair, need.asset)));
+            self.boundary_expiries.push_back((now_ms + BOUNDARY_PERIOD_MS, *entry.key()));
         }
         let (digests, digest) = (entry.or_default(), compute_lines_digest(lines));
         if !digests.contains(&digest) && digests.len() < MAX_BOUNDARY_REQUESTS {

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// How long after the quote timeout a quote without an outcome stops holding its notes.
-const OUTCOME_GRACE_MS: u64 = 1_500;
+pub(super) const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
 pub(super) const CORRECT_MEMBER_COUNT: usize = DECISION_WEAK_QUORUM;
 
@@ -90,6 +90,11 @@ impl Answer {
     pub(super) fn is_closed(&self) -> bool {
         self.has_timed_out()
             || self.list_asking_venues().all(|reports| count_members(reports.late_members) >= DECISION_QUORUM)
+    }
+
+    /// Returns whether the quote has won, and this gateway has read neither its trade nor its refusal.
+    pub(super) fn is_match_pending(&self) -> bool {
+        self.is_matched && !self.has_traded && self.state == Some(QuoteState::Sent)
     }
 
     fn list_asking_venues(&self) -> impl Iterator<Item = &VenueReports> {
@@ -227,7 +232,18 @@ impl Dealers {
         refusal: Refusal,
         dealer: AccountIndex,
     ) {
-        for digest in self.matched_digests.list_digests(reference.trade_digest) {
+        let digests = self.matched_digests.list_digests(reference.trade_digest);
+        if digests.is_empty() && refusal == Refusal::DealerInputSpent {
+            // The notice of the match is late or withheld, so any open quote for this attempt number may be the one.
+            for (_, digest) in self.expiries.clone() {
+                if self.get_pair(&digest, dealer).1 == reference.client
+                    && self.is_sent_for_attempt(&digest, dealer, attempt)
+                {
+                    self.record_collision(context, &digest, dealer);
+                }
+            }
+        }
+        for digest in digests {
             if !self.is_sent_for_attempt(&digest, dealer, attempt)
                 || self.get_pair(&digest, dealer).1 != reference.client
             {
@@ -236,10 +252,7 @@ impl Dealers {
             let (pair, open) = (self.get_pair(&digest, dealer), &self.requests[&digest]);
             match refusal {
                 Refusal::InputSpent => self.client_limits.record_refusal(context.now_ms, pair),
-                Refusal::DealerInputSpent => {
-                    let answer = self.find_answer(&digest, dealer).expect("the quote is sent");
-                    answer.has_collided |= !answer.is_withdrawn;
-                }
+                Refusal::DealerInputSpent => self.record_collision(context, &digest, dealer),
                 Refusal::DuplicateNullifier => {
                     let expiry_ms = open.request.authorization.body.expiry_ms;
                     self.client_limits.record_duplicate(context, pair, reference.nullifier, expiry_ms)
@@ -251,6 +264,13 @@ impl Dealers {
             }
             self.withdraw_quote(context, &digest, dealer);
         }
+    }
+
+    fn record_collision(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
+        let answer = self.find_answer(digest, dealer).expect("the quote is sent");
+        answer.has_collided |= !answer.is_withdrawn;
+        let order_alias = answer.order_alias;
+        self.reserve_after_collision(context, order_alias, dealer);
     }
 
     /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.

@@ -9,12 +9,14 @@ use vireo_prover::{AccountKeys, QuoteDraft, create_decline, create_quotes};
 use vireo_wallet::{GroupId, Need, Shortfall};
 
 use super::{
-    Dealers,
+    Answer, Dealers,
+    client_limits::Boundary,
     controls::{check_lifetime, find_broken_limit},
+    outcomes::OUTCOME_GRACE_MS,
 };
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{ApiError, DeclineReason, ErrorCode, QuoteState, Reply},
+    api::{ApiError, DeclineReason, ErrorCode, MIN_QUOTE_MARGIN_MS, OrderAlias, QuoteState, Reply},
     context::{CallResult, Caller, Completed, Context, create_argument_error},
 };
 
@@ -148,7 +150,7 @@ impl Dealers {
                 (dealer, client),
                 lines,
                 need,
-                allocator.get_total(&need.asset),
+                (Boundary::Holding, allocator.get_total(&need.asset)),
             )
         });
         if admitted_needs.count() < needs.len() {
@@ -160,29 +162,49 @@ impl Dealers {
             self.quote_expiries.insert((expiry_ms, digest, dealer));
         }
         // The ledger honours one attempt of an order at most, so this one takes over the notes of the others.
-        let mut follows_collision = false;
         for other in self.digests.list_digests(order_alias) {
-            follows_collision |= self.take_collision(&other, &digest, dealer);
             if self.get_state(&other, dealer) != Some(QuoteState::Waiting) {
                 self.release_notes(context, &other, dealer);
             }
         }
-        let (allocator, holder) = (context.accounts.update_allocator(dealer), Holder::Quote(digest));
-        // Amounts that have been matched were not free to ask for, so they may hold notes exclusively.
-        let reservation = if follows_collision {
-            self.exclusive_quotes.insert((self.requests[&digest].received_ms, digest, dealer));
-            allocator.request_after_collision(context.now_ms, holder, &needs)
-        } else {
-            allocator.request_on_lease(holder, &needs, lease)
-        };
+        let reservation =
+            context.accounts.update_allocator(dealer).request_on_lease(Holder::Quote(digest), &needs, lease);
         let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
         (answer.state, answer.prices, answer.expiry_ms) = (Some(QuoteState::Waiting), prices, expiry_ms);
         answer.has_reservation = true;
         match reservation {
-            Ok(()) => _ = self.share_times.insert((share_ms, digest, dealer)),
+            Ok(()) => {
+                self.share_times.insert((share_ms, digest, dealer));
+                self.reserve_after_collision(context, order_alias, dealer);
+                self.admit_restricted_needs(context, &digest, dealer);
+            }
             Err(shortfall) => self.handle_shortfall(context, &digest, dealer, shortfall),
         }
         Ok(())
+    }
+
+    /// Gives exclusive notes to the order's waiting quote, once for each collision of a quote for the same lines.
+    ///
+    /// Amounts that have been matched were not free to ask for, so they may affect other quotes.
+    pub(super) fn reserve_after_collision(
+        &mut self,
+        context: &mut Context,
+        order_alias: OrderAlias,
+        dealer: AccountIndex,
+    ) {
+        let digests = self.digests.list_digests(order_alias);
+        let Some(digest) =
+            digests.iter().rfind(|digest| self.get_state(digest, dealer) == Some(QuoteState::Waiting))
+        else {
+            return;
+        };
+        for earlier in &digests {
+            if self.take_collision(earlier, digest, dealer) {
+                self.exclusive_quotes.insert((self.requests[digest].received_ms, *digest, dealer));
+                self.deferred_grants.retain(|grant| (grant.0, grant.1) != (*digest, dealer));
+                context.accounts.update_allocator(dealer).request_exclusive_notes(Holder::Quote(*digest));
+            }
+        }
     }
 
     /// Returns, once, whether the quote for `earlier` has collided and `digest` requests the same lines.
@@ -195,6 +217,40 @@ impl Dealers {
             lines.map(|(signed, line)| (signed.assets, line.quantity))
         };
         has_collided && list_lines(earlier).eq(list_lines(digest))
+    }
+
+    /// Returns whether an answer to any attempt at the order of `digest` satisfies `predicate`.
+    fn has_related_answer(
+        &mut self,
+        digest: &Digest,
+        dealer: AccountIndex,
+        predicate: impl Fn(&Answer) -> bool,
+    ) -> bool {
+        let Some(order_alias) = self.find_answer(digest, dealer).map(|answer| answer.order_alias) else {
+            return false;
+        };
+        (self.digests.list_digests(order_alias).into_iter())
+            .any(|other| self.find_answer(&other, dealer).is_some_and(|answer| predicate(answer)))
+    }
+
+    /// Counts the needs that exclusive notes restrict against the client's budget, whether or not the rest covers them.
+    ///
+    /// Returns whether the quote needs those notes, and its client may be shown that by a wait for them.
+    fn admit_restricted_needs(&mut self, context: &Context, digest: &Digest, dealer: AccountIndex) -> bool {
+        let (pair, lines) = (self.get_pair(digest, dealer), &self.requests[digest].request.terms.lines);
+        let allocator = &context.accounts[dealer].get_funds().allocator;
+        let (mut is_blocked, mut is_admitted) = (false, true);
+        for (need, shared_total) in allocator.list_restricted_needs(Holder::Quote(*digest)) {
+            is_blocked |= (shared_total + 1..=allocator.get_total(&need.asset)).contains(&need.amount.into());
+            is_admitted &= self.client_limits.admit_need(
+                context.now_ms,
+                pair,
+                lines,
+                &need,
+                (Boundary::SharedNotes, shared_total),
+            );
+        }
+        is_blocked && is_admitted
     }
 
     /// Replies to the calls of this burst of inputs, after the allocators have served what they can.
@@ -217,7 +273,9 @@ impl Dealers {
                 continue;
             }
             // Another winner may have spent `inputs`. The quote then selects others at its share time.
-            if context.accounts[dealer].get_funds().are_on_ledger(&inputs) {
+            if context.accounts[dealer].get_funds().are_on_ledger(&inputs)
+                && !self.has_related_answer(&digest, dealer, Answer::is_match_pending)
+            {
                 self.send_quote(context, &digest, dealer, &inputs);
             } else {
                 self.deferred_grants.push((digest, dealer, inputs));
@@ -235,7 +293,8 @@ impl Dealers {
 
     /// Sends the waiting quote, or defers it if it follows a withdrawn quote and `inputs` are not on the ledger yet.
     ///
-    /// One delayed split could otherwise cause two refusals, after which the order excludes the dealer.
+    /// One delayed split could otherwise cause two refusals, which count against the dealer. It also waits for the
+    /// outcome of an earlier match, whose refusal the client's gateway may have read first.
     pub fn handle_grant(
         &mut self,
         context: &mut Context,
@@ -243,12 +302,9 @@ impl Dealers {
         dealer: AccountIndex,
         inputs: &[GroupId],
     ) {
-        let Some(order_alias) = self.find_answer(digest, dealer).map(|answer| answer.order_alias) else {
-            return;
-        };
-        if (self.digests.list_digests(order_alias).into_iter())
-            .any(|other| self.find_answer(&other, dealer).is_some_and(|answer| answer.is_withdrawn))
-            && !context.accounts[dealer].get_funds().are_on_ledger(inputs)
+        if self.has_related_answer(digest, dealer, Answer::is_match_pending)
+            || (self.has_related_answer(digest, dealer, |answer| answer.is_withdrawn)
+                && !context.accounts[dealer].get_funds().are_on_ledger(inputs))
         {
             self.deferred_grants.push((*digest, dealer, inputs.to_vec()));
         } else {
@@ -315,24 +371,30 @@ impl Dealers {
         self.decline_request(context, digest, dealer, reason);
     }
 
-    /// Sends the waiting quote on shared notes. After a collision it first waits for a split, up to the quote timeout.
+    /// Sends the waiting quote on shared notes, unless a collision makes it wait longer.
     ///
-    /// The ledger refuses a split's inputs after it and its outputs before it, and a second refusal can exclude `dealer`.
+    /// A repeated quote waits for its exclusive notes up to the quote timeout. A quote that needs those of others
+    /// waits until the auctions that were open at its request have ended.
     fn share_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
         let (now_ms, received_ms) = (context.now_ms, self.requests[digest].received_ms);
-        let wait_end_ms = received_ms + context.market.quote_timeout_ms;
-        // The wait depends on the amounts, so it is only for those that have been matched.
-        let may_wait =
-            now_ms < wait_end_ms && self.exclusive_quotes.contains(&(received_ms, *digest, dealer));
+        let timeout_ms = received_ms + context.market.quote_timeout_ms;
+        let is_exclusive =
+            now_ms < timeout_ms && self.exclusive_quotes.contains(&(received_ms, *digest, dealer));
+        let min_expiry_ms = context.estimate_ledger_time_ms() + MIN_QUOTE_MARGIN_MS;
+        let is_deferred = (now_ms < timeout_ms
+            && self.has_related_answer(digest, dealer, Answer::is_match_pending))
+            || (now_ms <= timeout_ms + OUTCOME_GRACE_MS
+                && self.find_answer(digest, dealer).is_some_and(|answer| answer.expiry_ms > min_expiry_ms)
+                && self.admit_restricted_needs(context, digest, dealer));
         let (funds, holder) = (context.accounts.update_funds(dealer), Holder::Quote(*digest));
-        if !(may_wait && funds.allocator.is_waiting_for_split(holder)) {
+        if !(is_deferred || (is_exclusive && funds.allocator.is_waiting_for_exclusive_notes(holder))) {
             match funds.allocator.share_notes(now_ms, holder) {
-                Ok(inputs) if may_wait && !funds.are_on_ledger(&inputs) => {}
+                Ok(inputs) if is_exclusive && !funds.are_on_ledger(&inputs) => {}
                 Ok(inputs) => return self.send_quote(context, digest, dealer, &inputs),
                 Err(shortfall) => return self.handle_shortfall(context, digest, dealer, shortfall),
             }
         }
-        self.share_times.insert((wait_end_ms.min(now_ms + SPLIT_POLL_MS), *digest, dealer));
+        self.share_times.insert((now_ms + SPLIT_POLL_MS, *digest, dealer));
     }
 
     pub(super) fn decline_request(

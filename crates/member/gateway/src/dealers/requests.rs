@@ -214,6 +214,10 @@ impl Dealers {
         let has_narrow_bound =
             authorization.date_bound.is_some_and(|bound| Some(bound) != context.find_date_bound());
         if !self.requests.contains_key(&digest) {
+            // A change has voided the attempt, and the client's gateway repeats it.
+            if context.is_date_bound_exceeded(authorization.date_bound) {
+                return send_decline(context, sender, venue, digest, dealer);
+            }
             // The client's gateway may have a change that this one lacks.
             if context.may_cross_record_time(&request) {
                 return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });

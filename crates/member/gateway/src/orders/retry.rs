@@ -2,7 +2,7 @@
 
 use vireo_crypto::PublicKey;
 use vireo_market::Unmatched;
-use vireo_protocol::{Nullifier, Refusal, TradeReference};
+use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference};
 
 use super::{
     OpenOrder, Orders, Phase,
@@ -37,6 +37,10 @@ pub(super) struct RetryHistory {
     pub is_unfunded: bool,
     /// Whether the latest attempt spent the output of a split that the ledger had yet to execute.
     pub has_expected_inputs: bool,
+    /// The date bound of the latest attempt with a no-match result.
+    pub date_bound: Option<DateBound>,
+    /// The dealer whose notes the ledger has refused last, and the number of the attempt that repeats its quote.
+    repeated_quote: Option<(PublicKey, u16)>,
     /// The dealer of each winning quote that the ledger has refused or that has expired.
     spoiling_dealers: Vec<PublicKey>,
     /// When the latest of `spoiling_dealers` was added.
@@ -116,9 +120,12 @@ impl Orders {
         {
             return;
         }
-        // A winning quote lasts as long as its order requires, so only a slow venue or ledger lets it expire.
+        // Another client's trade can spend the notes of a first quote, but not the exclusive notes of a repeated one.
         if refusal == Refusal::DealerInputSpent
-            && let Some(exclusion_ms) = self.dealer_refusals.record_refusal(context.now_ms, trade.dealer)
+            && order.history.repeated_quote.replace((trade.dealer, attempt + 1))
+                == Some((trade.dealer, attempt))
+            && let Some(exclusion_ms) =
+                self.dealer_refusals.record_repeated_refusal(context.now_ms, trade.dealer)
         {
             tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
         }
@@ -186,6 +193,7 @@ impl Orders {
             AttemptOutcome::Unmatched { no_match_reason, was_disrupted } => {
                 let is_timeout = no_match_reason == Unmatched::Timeout;
                 self.admission.count_outcome(context.now_ms, attempt.order.get_authorization().venues[0]);
+                history.date_bound = attempt.order.get_authorization().date_bound;
                 history.disrupted_count += 1;
                 let may_lack_quotes = if is_timeout {
                     was_disrupted

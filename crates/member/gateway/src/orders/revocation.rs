@@ -5,6 +5,7 @@
 
 use rand::RngExt;
 use vireo_crypto::Digest;
+use vireo_market::messages::ToVenue;
 use vireo_protocol::{Nullifier, PaymentKind, list_input_assets};
 use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
 use vireo_runtime::Priority;
@@ -19,11 +20,19 @@ const MIN_REMAINING_MS: u64 = 500;
 
 impl Orders {
     /// Returns whether the order has an attempt to revoke. Its notes must then stay reserved.
-    pub(super) fn schedule_revocation(&mut self, context: &Context, nullifier: Nullifier) -> bool {
+    pub(super) fn schedule_revocation(&mut self, context: &mut Context, nullifier: Nullifier) -> bool {
         let Phase::Attempting(attempt) = &self.orders[&nullifier].phase else { return false };
         let is_live = self.admission.is_stalled(context.now_ms)
             || attempt.order.get_authorization().expiry_ms
                 > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
+        // A dealer counts a match on revoked notes against the client, so no coordinator may make one.
+        let venues = attempt.order.get_authorization().venues.iter();
+        for &venue in venues.filter(|_| is_live && attempt.matched.is_none()) {
+            if let Some(index) = context.venues.get_link(venue).get_coordinator(&attempt.digest) {
+                let coordinator = context.configuration.venues[usize::from(venue)].decision_nodes[index];
+                context.effects.outbox.send(coordinator, &ToVenue::Revoking { order_digest: attempt.digest });
+            }
+        }
         let due_ms = attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
         is_live && self.revocations.insert((due_ms, nullifier))
     }

@@ -143,7 +143,7 @@ fn exclude_a_dealer_whose_input_notes_never_existed() {
         check_winner(&mut fixture, &format!("order-{index}"), MILLION, DEALERS[0]);
     }
 
-    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (5, 5));
+    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (4, 4));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
+mod known_issues;
+mod penalties;
+
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::{Call, EventKind, Failure, NewOrder};

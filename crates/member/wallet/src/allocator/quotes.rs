@@ -49,18 +49,43 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         Ok(())
     }
 
-    /// Like [`Self::request`], for a quote that repeats a match whose notes another trade has spent.
-    pub fn request_after_collision(
-        &mut self,
-        now_ms: u64,
-        holder: H,
-        needs: &[Need],
-    ) -> Result<(), Shortfall> {
-        self.request(now_ms, holder, needs)?;
-        needs
-            .iter()
-            .for_each(|need| self.update_pool(need.asset, |pool| pool.reclaim_notes_for_waiters(now_ms)));
-        Ok(())
+    /// Makes the quote `holder`, which repeats a match whose notes were spent, wait for new notes of exactly its amounts.
+    ///
+    /// No other holder gets those notes until [`Self::release`].
+    pub fn request_exclusive_notes(&mut self, holder: H) {
+        let Some(reservation) = self.reservations.get_mut(&holder) else { return };
+        let Some(lease) = reservation.lease.filter(|_| !reservation.is_exclusive) else { return };
+        reservation.is_exclusive = true;
+        reservation.parts.iter_mut().for_each(|(_, inputs)| inputs.clear());
+        for (need, _) in reservation.parts.clone() {
+            self.update_pool(need.asset, |pool| pool.request_exclusive_note(lease.ticket, need.amount));
+        }
+        self.end_lease(lease);
+        self.due_quotes.insert((0, holder));
+    }
+
+    /// Returns whether `holder` lacks one of its exclusive notes, although the account holds enough of each asset.
+    pub fn is_waiting_for_exclusive_notes(&self, holder: H) -> bool {
+        self.reservations.get(&holder).is_some_and(|Reservation { ticket, parts, is_exclusive, .. }| {
+            *is_exclusive
+                && parts.iter().all(|(need, _)| self.get_total(&need.asset) >= need.amount.into())
+                && parts
+                    .iter()
+                    .any(|(need, _)| self.pools[&need.asset].find_exclusive_note(*ticket).is_none())
+        })
+    }
+
+    /// Returns each need of `holder` that exclusive notes of other quotes restrict, with the total that remains for it.
+    pub fn list_restricted_needs(&self, holder: H) -> Vec<(Need, u128)> {
+        let Some(Reservation { ticket, parts, .. }) = self.reservations.get(&holder) else {
+            return Vec::new();
+        };
+        let find_restriction = |(need, _): &(Need, _)| {
+            let pool = &self.pools[&need.asset];
+            let shared_total = pool.compute_shared_total()?;
+            pool.find_exclusive_note(*ticket).is_none().then_some((*need, shared_total))
+        };
+        parts.iter().filter_map(find_restriction).collect()
     }
 
     pub(super) fn end_lease(&mut self, lease: LeaseId) {
@@ -82,13 +107,15 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             let reservation = self.reservations.get(&holder).filter(|_| self.is_waiting(holder));
             let Some(&Reservation { lease: Some(lease), ref parts, .. }) = reservation else { continue };
             let mut pools = parts.iter().map(|(need, _)| &self.pools[&need.asset]);
-            if pools.any(|pool| pool.find_waiting_lease(lease.ticket).is_some()) {
+            if pools.any(|pool| pool.find_waiting_lease(lease.ticket).is_some())
+                || self.is_waiting_for_exclusive_notes(holder)
+            {
                 self.due_quotes.insert((now_ms + LEASE_POLL_MS, holder));
                 continue;
             }
             match self.select_quote_inputs(now_ms, holder, lease) {
                 Ok(inputs) => allocations.push(Allocation::Granted { holder, inputs }),
-                // The quote needs too many inputs. `share_notes` selects once more.
+                // The quote needs exclusive notes of others, or too many inputs. `share_notes` selects once more.
                 Err(Shortfall::Reserved) => {}
                 Err(Shortfall::Insufficient) => {
                     self.release(holder);
@@ -113,7 +140,8 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             if amount < need.minimum {
                 return Err(Shortfall::Insufficient);
             }
-            let inputs = (pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count))
+            let inputs = (pool.find_exclusive_note(ticket).map(|group| vec![group]))
+                .or_else(|| pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count))
                 .or_else(|| pool.notes.select_shared(amount, max_input_count));
             Ok((need, inputs.ok_or(Shortfall::Reserved)?))
         };

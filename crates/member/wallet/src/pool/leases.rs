@@ -13,7 +13,7 @@ use super::{
 };
 use crate::GroupId;
 
-/// A loaded network matches a winner by this age, so a pool that is short of notes reuses those of an older lease.
+/// A loaded network matches a winner by this age, so a pool that has no note to lease or split reuses those of an older lease.
 const STALE_AGE_MS: u64 = 400;
 /// How long a lease prefers the outputs of a split in progress to the note of a stale lease.
 const SPLIT_WAIT_MS: u64 = 100;
@@ -29,8 +29,6 @@ const MIN_SPLIT_LEASES: usize = 3;
 const MIN_BUSY_LEASES: usize = 8;
 /// A pool keeps one useful note free for this many open leases.
 const LEASES_PER_SPARE_NOTE: usize = 2;
-/// Up to this many stale leases count as spare notes, so that a short peak in a quiet pool causes no split.
-const MAX_STALE_SPARES: usize = 16;
 /// The leases of this period, which is about the duration of a split, give the current rate of requests.
 const RATE_WINDOW_MS: u64 = 200;
 /// A busy pool keeps this many notes free for each lease of [`RATE_WINDOW_MS`], so it splits early in a rise in demand.
@@ -94,10 +92,10 @@ impl<H: Copy> NotePool<H> {
         self.leases.waiting.binary_search_by_key(&ticket, |request| request.ticket).ok()
     }
 
-    /// Frees the notes of stale leases until the free notes total twice what the waiters need.
-    pub fn reclaim_notes_for_waiters(&mut self, now_ms: u64) {
-        let demand: u128 = self.waiters.values().map(|waiter| u128::from(waiter.amount)).sum();
-        while self.notes.get_free_total() < 2 * demand && self.reclaim_stale_lease(now_ms) {}
+    /// Returns the total of the leased notes that no match is about to spend.
+    pub(super) fn sum_unmatched_leases(&self) -> u128 {
+        let groups = self.leases.granted.values().flat_map(|lease| &lease.inputs);
+        groups.filter_map(|group| self.notes.find_unmatched_amount(group)).map(u128::from).sum()
     }
 
     /// Grants notes to the waiting leases, and returns the time at which to call again even if nothing changes.
@@ -173,7 +171,7 @@ impl<H: Copy> NotePool<H> {
     }
 
     /// Frees the notes of the oldest lease if it is stale, and returns whether it was.
-    fn reclaim_stale_lease(&mut self, now_ms: u64) -> bool {
+    pub(super) fn reclaim_stale_lease(&mut self, now_ms: u64) -> bool {
         let oldest = self.leases.granted.first_entry().filter(|entry| entry.get().stale_ms <= now_ms);
         oldest.map(|entry| self.notes.release(&entry.remove().inputs, HELD_WEIGHT)).is_some()
     }
@@ -206,9 +204,7 @@ impl<H: Copy> NotePool<H> {
             return;
         }
         let target_count = waiting_count + self.leases.compute_spare_count();
-        let leases = self.leases.granted.values().take(MAX_STALE_SPARES);
-        let stale_count = leases.take_while(|lease| lease.stale_ms <= now_ms).count();
-        let is_due = target_count > stale_count && !has_useful_notes(target_count - stale_count);
+        let is_due = !has_useful_notes(target_count);
         if is_periodic_check {
             self.next_growth_check_ms = now_ms + GROWTH_CHECK_INTERVAL_MS;
         }
@@ -218,10 +214,12 @@ impl<H: Copy> NotePool<H> {
         let (lease_amount, max_count) =
             (self.compute_lease_amount(), (target_count as u64).clamp(MIN_SPLIT_OUTPUTS, MAX_SPLIT_OUTPUTS));
         // Leases from before a rise in demand have the notes that are worth splitting.
+        let lacks_large_notes = open_count >= MIN_BUSY_LEASES
+            || self.notes.list_free_range(lease_amount.saturating_mul(2), u64::MAX).next().is_none();
         let is_oversized = |lease: &Lease| self.notes.sum_amounts(&lease.inputs) / 4 >= lease_amount.into();
         let oversized_leases: Vec<_> = (self.leases.granted)
             .extract_if(.., |_, lease| lease.stale_ms <= now_ms && is_oversized(lease))
-            .take(if is_periodic_check { usize::MAX } else { 0 })
+            .take(if is_periodic_check && lacks_large_notes { usize::MAX } else { 0 })
             .collect();
         oversized_leases.iter().for_each(|(_, lease)| self.notes.release(&lease.inputs, HELD_WEIGHT));
         let large_notes = self.notes.list_free_range(lease_amount.saturating_mul(2), u64::MAX).rev();

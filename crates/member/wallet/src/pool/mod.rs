@@ -1,5 +1,6 @@
 //! The notes of one asset, and the queue of requests that wait for them.
 
+mod exclusive;
 mod leases;
 mod notes;
 mod selection;
@@ -7,6 +8,7 @@ mod splitting;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use exclusive::ExclusiveNote;
 pub(crate) use leases::LeaseRequest;
 use leases::Leases;
 pub(crate) use notes::{HELD_WEIGHT, NoteSet, SPENDING_WEIGHT};
@@ -53,6 +55,8 @@ pub(crate) struct NotePool<H> {
     /// By ticket, which is the order of arrival.
     waiters: BTreeMap<u64, Waiter<H>>,
     leases: Leases,
+    /// By ticket.
+    exclusive_notes: BTreeMap<u64, ExclusiveNote>,
     /// The inputs of the split in progress. A pool has one at a time.
     split_inputs: Option<Vec<GroupId>>,
     /// A moving average of the requested amounts.
@@ -71,6 +75,7 @@ impl<H> Default for NotePool<H> {
             won_total: 0,
             waiters: BTreeMap::new(),
             leases: Leases::default(),
+            exclusive_notes: BTreeMap::new(),
             split_inputs: None,
             mean_amount: 0,
             recent_amounts: VecDeque::new(),
@@ -99,7 +104,7 @@ impl<H: Copy> NotePool<H> {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.waiters.is_empty() || !self.leases.waiting.is_empty()
+        !self.waiters.is_empty() || !self.leases.waiting.is_empty() || self.lacks_exclusive_note()
     }
 
     pub fn is_splitting(&self) -> bool {
@@ -117,6 +122,7 @@ impl<H: Copy> NotePool<H> {
 
     /// Serves the waiters and the leases, and returns the time at which to call again even if nothing changes.
     pub fn serve_requests(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
+        self.split_exclusive_notes(outcomes);
         [self.serve_waiters(now_ms, outcomes), self.serve_leases(now_ms, outcomes)]
             .into_iter()
             .flatten()

@@ -10,6 +10,8 @@ use crate::GroupId;
 pub(crate) const HELD_WEIGHT: u32 = 1;
 /// The contention that a holder adds to a note that it is about to spend.
 pub(crate) const SPENDING_WEIGHT: u32 = 4;
+/// The contention of a note that no other holder may share.
+pub(super) const EXCLUSIVE_WEIGHT: u32 = 1 << 30;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -158,15 +160,15 @@ impl NoteSet {
         self.select_shared(amount, max_input_count).inspect(|inputs| self.hold(inputs, HELD_WEIGHT))
     }
 
-    /// Returns the least contended note that covers `amount`, or else the largest notes.
+    /// Returns the least contended note that covers `amount`, or else the largest notes. None is exclusive.
     pub fn select_shared(&self, amount: u64, max_input_count: usize) -> Option<Vec<GroupId>> {
-        let sufficient_notes = self.slots.iter().filter(|(_, slot)| slot.amount >= amount);
+        let slots = self.slots.iter().filter(|(_, slot)| slot.contention < EXCLUSIVE_WEIGHT);
+        let sufficient_notes = slots.clone().filter(|(_, slot)| slot.amount >= amount);
         let inputs =
             match sufficient_notes.min_by_key(|(group, slot)| (slot.contention, slot.amount, **group)) {
                 Some((group, _)) => vec![*group],
                 None => {
-                    let mut notes: Vec<_> =
-                        self.slots.iter().map(|(group, slot)| (slot.amount, *group)).collect();
+                    let mut notes: Vec<_> = slots.map(|(group, slot)| (slot.amount, *group)).collect();
                     notes.sort_unstable_by_key(|note| Reverse(*note));
                     let mut total = 0;
                     let last_index = notes.iter().take(max_input_count).position(|(note_amount, _)| {

@@ -7,7 +7,7 @@ use crate::{GroupId, deposit::divide_evenly};
 
 /// With fewer waiters than this, waiting for the change of a trade is cheaper than a split.
 const MIN_SPLIT_WAITERS: usize = 3;
-const MAX_SPLIT_WAITERS: usize = 512;
+pub(super) const MAX_SPLIT_WAITERS: usize = 512;
 /// The number of spare notes that a split adds for each waiter, since a burst is usually not over yet.
 const SPARE_NOTES_PER_WAITER: u64 = 8;
 const MAX_SPARE_NOTES: u64 = 256;

@@ -1,0 +1,165 @@
+//! Nothing that another member or an operator does makes a gateway exclude a correct member.
+
+use vireo_gateway::api::*;
+use vireo_market::MarketChange;
+use vireo_protocol::{Event, Mode};
+use vireo_prover::testing::BOND_ID;
+
+use crate::fixture::*;
+
+/// Returns an order whose auctions last the whole quote timeout, since the program of `DEALERS[0]` does not answer.
+fn create_slow_order(fixture: &mut Fixture, order_id: &str, quantity: u64) -> NewOrder {
+    fixture.prices.remove(DEALERS[0]);
+    create_order(order_id, quantity, Mode::Proven)
+}
+
+#[track_caller]
+fn check_best_quote_wins(fixture: &mut Fixture) {
+    fixture.prices.insert(DEALERS[0], "99.75");
+    fixture.submit_order(&create_order("last", MILLION / 10, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("last", DEALERS[1]);
+}
+
+#[test]
+fn keep_asking_a_dealer_that_can_fill_only_one_of_two_simultaneous_orders() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);
+    for round in 0..10 {
+        for index in 0..2 {
+            let order = create_slow_order(&mut fixture, &format!("{round}-{index}"), 6 * MILLION);
+            fixture.start_order(&order);
+        }
+        fixture.run_for(3_000);
+        fixture.deposit_notes(DEALERS[1], BOND_ID, &[6 * MILLION]);
+    }
+
+    check_best_quote_wins(&mut fixture);
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (11, 10));
+}
+
+#[test]
+fn refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding() {
+    for interval_ms in [0, 50, 150] {
+        let mut fixture = Fixture::new_funded(2);
+        fixture.deposit_notes(CLIENT, "USD", &[MILLION; 20]);
+        for index in 0..20 {
+            let order = create_slow_order(&mut fixture, &index.to_string(), MILLION / 2);
+            fixture.start_order(&order);
+            fixture.run_for(interval_ms);
+        }
+
+        (0..20).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
+
+        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., .. });
+        assert!(fixture.count_refusals() > 0);
+        assert_eq!(fixture.count_events(is_repeated), 0, "interval_ms {interval_ms}");
+    }
+}
+
+#[test]
+fn keep_the_best_quote_while_a_cancelled_repeat_reserves_the_dealers_holding() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 2]);
+    let order = create_slow_order(&mut fixture, "large", 9 * MILLION);
+    fixture.start_order(&order);
+    fixture.run_for(200);
+    let dealers = vec![parse_member(DEALERS[1])];
+    fixture.start_order(&NewOrder { dealers, ..create_order("small", 3 * MILLION, Mode::Proven) });
+    fixture.wait_for_settlement("small", DEALERS[1]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION]);
+    fixture.run_until(|fixture| fixture.count_refusals() == 1);
+    fixture.run_for(400);
+    assert_eq!(fixture.get_balance(DEALERS[1], BOND_ID), [0, 9 * MILLION, 0, 0]);
+
+    fixture.cancel_order("large").unwrap();
+
+    check_best_quote_wins(&mut fixture);
+}
+
+#[test]
+fn refuse_no_match_of_a_client_that_cancels_during_its_auctions() {
+    let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
+    for delay_ms in [0, 100, 300, 500, 900] {
+        let order = create_slow_order(&mut fixture, &delay_ms.to_string(), MILLION / 10);
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(delay_ms);
+        fixture.cancel_order(&order.order_id).ok();
+        fixture.run_for(3_000);
+        assert_eq!((fixture.count_trades(), fixture.count_refusals()), (0, 0), "delay_ms {delay_ms}");
+    }
+
+    check_best_quote_wins(&mut fixture);
+}
+
+#[test]
+fn trade_each_order_whose_request_reaches_its_dealer_after_a_change() {
+    let mut fixture = Fixture::new_funded(5);
+    let gateway = get_gateway(DEALERS[1]);
+    for index in 0..8 {
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            envelope.peer != gateway || envelope.channel != vireo_protocol::wire::Channel::ToMember
+        });
+        fixture.submit_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven)).unwrap();
+        fixture.run_for(50);
+        let change =
+            [MarketChange::SuspendMember, MarketChange::ReinstateMember][index % 2](parse_member("client-1"));
+        let message = crate::changes::commit_update(&mut fixture, change);
+        crate::changes::ask_node(&mut fixture, "operator-0", &message);
+        fixture.run_for(900);
+        fixture.simulation.set_message_filter(|_, _| true);
+
+        fixture.wait_for_settlement(&index.to_string(), DEALERS[1]);
+        fixture.prices.remove(DEALERS[0]);
+        fixture.run_for(2_000);
+    }
+}
+
+/// Returns the refusals among small orders at `times_ms`, all of which must settle at the best quote.
+fn count_collisions(note_count: usize, times_ms: &[u64]) -> usize {
+    let mut fixture = Fixture::new(6);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 16]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &vec![10 * MILLION; note_count]);
+    let start_ms = fixture.simulation.get_time_ms();
+    for time_ms in times_ms {
+        fixture.run_until(|fixture| fixture.simulation.get_time_ms() >= start_ms + time_ms);
+        let order = create_slow_order(&mut fixture, &time_ms.to_string(), MILLION / 1_000);
+        fixture.start_order(&order);
+    }
+    times_ms.iter().for_each(|time_ms| drop(fixture.wait_for_settlement(&time_ms.to_string(), DEALERS[1])));
+    fixture.count_refusals()
+}
+
+#[test]
+fn split_a_free_note_instead_of_reusing_the_lease_of_an_open_auction() {
+    assert_eq!(count_collisions(6, &[0, 50, 100, 150, 600, 660, 720, 780]), 0);
+}
+
+#[test]
+#[should_panic(expected = "the quotes share the only note")]
+fn refuse_no_quote_of_two_small_orders_on_a_single_note() {
+    assert_eq!(count_collisions(1, &[0, 600]), 0, "the quotes share the only note");
+}
+
+#[test]
+#[should_panic(expected = "the refusal counts against the client")]
+fn refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives() {
+    let mut fixture = Fixture::new_funded(7);
+    let gateway = get_gateway(CLIENT);
+    fixture.is_instructing = false;
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway
+            || !matches!(envelope.decode(), Ok(vireo_market::messages::ToMember::Matched { .. }))
+    });
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_until(|fixture| !fixture.auctions.is_empty());
+
+    fixture.cancel_order("a").unwrap();
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(100);
+    let (venue, auction) = fixture.auctions.pop().unwrap();
+    let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
+    fixture.submit_batch(batch);
+    fixture.run_for(500);
+
+    assert_eq!(fixture.count_refusals(), 0, "the refusal counts against the client");
+}
