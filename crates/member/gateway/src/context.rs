@@ -70,6 +70,7 @@ pub(crate) enum Completed {
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
     ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),
+    ArchivedTradesListed(Vec<Digest>),
     Defended(Option<vireo_protocol::EvidenceBatch>),
 }
 

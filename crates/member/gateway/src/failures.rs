@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     sync::Arc,
 };
 
@@ -14,25 +15,59 @@ use crate::{
     storage::StoredOrder,
 };
 
-/// For all hosted members together. Past this count the oldest entry is dropped.
+/// For one member. All together keep twice as many, and past that the member with the most loses its oldest.
 const MAX_FAILURES: usize = 1 << 17;
 /// More than the orders that can be open at once.
 const TAGS_PER_MS: u64 = 1 << 18;
 
-/// A clone shares the entries, which are copied on write.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct FailureLog {
-    /// Oldest first, each with its client's account.
-    entries: Arc<VecDeque<(PublicKey, FailedOrder)>>,
-    last_tags: BTreeMap<PublicKey, u64>,
-    /// The number of entries at the end that are not yet synced, and that no reader may see.
-    #[borsh(skip)]
+#[derive(Clone, Default)]
+struct ClientFailures {
+    /// Oldest first.
+    orders: Arc<VecDeque<FailedOrder>>,
+    /// The number of `orders` at the end that are not yet synced, and that no reader may see.
     unsynced_count: usize,
 }
 
+/// A clone shares the entries, which are copied on write.
+#[derive(Clone, Default)]
+pub(crate) struct FailureLog {
+    clients: BTreeMap<PublicKey, ClientFailures>,
+    entry_count: usize,
+    last_tags: BTreeMap<PublicKey, u64>,
+    /// The client of each unsynced entry, oldest first.
+    unsynced_clients: VecDeque<PublicKey>,
+}
+
+/// The encoding of a [`FailureLog`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct StoredFailures<Entry> {
+    /// Each is a client's account and a [`FailedOrder`]. Those of one client are oldest first.
+    entries: Vec<Entry>,
+    last_tags: BTreeMap<PublicKey, u64>,
+}
+
+impl BorshSerialize for FailureLog {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let entries = (self.clients.iter())
+            .flat_map(|(client, own)| own.orders.iter().map(move |order| (client, order)));
+        StoredFailures { entries: entries.collect(), last_tags: self.last_tags.clone() }.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for FailureLog {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let StoredFailures { entries, last_tags } = StoredFailures::deserialize_reader(reader)?;
+        let mut log = Self { entry_count: entries.len(), last_tags, ..Self::default() };
+        for (client, order) in entries {
+            Arc::make_mut(&mut log.clients.entry(client).or_default().orders).push_back(order);
+        }
+        Ok(log)
+    }
+}
+
 impl FailureLog {
-    /// The tag derives from the end of the order's lease. An older disk holds the same lease or an earlier one, so
-    /// when it fails the order again, the tag is not after the one that a reader has already passed.
+    /// The tag derives from the end of the order's lease. An older disk on which the order has failed holds the same
+    /// lease, so when it finishes the order again, the tag is not after the one that a reader has already passed.
     pub fn push_failure(
         &mut self,
         stored: StoredOrder,
@@ -48,20 +83,32 @@ impl FailureLog {
 
     /// Appends `order`, and returns it with its tag raised above the client's earlier ones.
     pub fn push_order(&mut self, client: PublicKey, mut order: FailedOrder) -> FailedOrder {
-        if self.count_synced_entries() >= MAX_FAILURES {
-            Arc::make_mut(&mut self.entries).pop_front();
-        }
         let last_tag = self.last_tags.entry(client).or_default();
         order.tag = order.tag.max(*last_tag + 1);
         *last_tag = order.tag;
-        Arc::make_mut(&mut self.entries).push_back((client, order.clone()));
-        self.unsynced_count += 1;
+        let own = self.clients.entry(client).or_default();
+        Arc::make_mut(&mut own.orders).push_back(order.clone());
+        own.unsynced_count += 1;
+        self.entry_count += 1;
+        self.unsynced_clients.push_back(client);
         order
     }
 
     /// Marks the oldest unsynced entry as synced.
     pub fn confirm_failure(&mut self) {
-        self.unsynced_count -= 1;
+        let count_synced = |own: &ClientFailures| own.orders.len() - own.unsynced_count;
+        let client = self.unsynced_clients.pop_front().expect("an entry is unsynced");
+        let own = self.clients.entry(client).or_default();
+        own.unsynced_count -= 1;
+        let evicted = if count_synced(own) > MAX_FAILURES {
+            own
+        } else if self.entry_count - self.unsynced_clients.len() > 2 * MAX_FAILURES {
+            self.clients.values_mut().max_by_key(|own| count_synced(own)).expect("there are entries")
+        } else {
+            return;
+        };
+        Arc::make_mut(&mut evicted.orders).pop_front();
+        self.entry_count -= 1;
     }
 
     pub fn get_last_tag(&self, client: &PublicKey) -> Option<u64> {
@@ -74,12 +121,36 @@ impl FailureLog {
         later_orders.collect::<Vec<_>>().into_iter().rev().take(MAX_FAILURES_PER_CALL).cloned().collect()
     }
 
-    fn count_synced_entries(&self) -> usize {
-        self.entries.len() - self.unsynced_count
-    }
-
     fn list_newest_first(&self, client: &PublicKey) -> impl Iterator<Item = &FailedOrder> {
-        let entries = self.entries.range(..self.count_synced_entries()).rev();
-        entries.filter(move |(account, _)| account == client).map(|(_, order)| order)
+        self.clients.get(client).into_iter().flat_map(|own| own.orders.iter().rev().skip(own.unsynced_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::wire::encode;
+
+    use super::*;
+
+    #[test]
+    fn keep_a_members_failure_however_many_orders_of_others_fail() {
+        let mut log = FailureLog::default();
+        let order = FailedOrder {
+            order_id: "a".into(),
+            nullifier: Nullifier([0; 32]),
+            failure: Failure::Unfunded,
+            tag: 1,
+        };
+        for (client, order_count) in [(0, 1), (1, MAX_FAILURES + 1), (2, MAX_FAILURES + 1)] {
+            for _ in 0..order_count {
+                log.push_order(PublicKey([client; 32]), order.clone());
+                log.confirm_failure();
+            }
+        }
+
+        let log: FailureLog = borsh::from_slice(&encode(&log)).unwrap();
+
+        assert_eq!(log.list_failures(&PublicKey([0; 32]), None), [order]);
+        assert_eq!(log.entry_count, 2 * MAX_FAILURES);
     }
 }

@@ -115,7 +115,16 @@ impl GatewayCore {
                 context.metrics.trade_input_count += effects.get_party(party).spent_notes.len() as u64;
             }
             if party == Party::Client {
-                orders.reveal_quotes(context, effects);
+                // The watcher fetches the notice of a claim in any case.
+                if !orders.reveal_quotes(context, effects)
+                    && matches!(receipt.get_event(), Event::TradeSettled(_))
+                {
+                    watcher.missing_notices.add_trade(
+                        context,
+                        &effects.reference,
+                        receipt.get_header().ledger_time_ms,
+                    );
+                }
             } else {
                 dealers.handle_trade(context, effects, account);
             }
@@ -199,6 +208,7 @@ impl GatewayCore {
         }
         watcher.resume_checks();
         watcher.clear_restored_claims();
+        watcher.missing_notices.handle_complete(context);
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);

@@ -189,6 +189,7 @@ impl GatewayCore {
                     {
                         dealers.handle_match(context, sender, &notice, winner);
                     }
+                    watcher.missing_notices.handle_notice(context, sender, &certificate, &notice);
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }
             }
@@ -259,13 +260,14 @@ impl GatewayCore {
             }
             Completed::Verified(claims) => watcher.finish_check(context, claims),
             Completed::ArchiveSearched(claims) => watcher.finish_search(context, claims),
+            Completed::ArchivedTradesListed(trades) => watcher.missing_notices.finish_search(&trades),
             Completed::Defended(batch) => {
                 if let Some(batch) = batch {
                     tracing::warn!(
                         claim_count = batch.evidence.len(),
                         "defending claims that their venue has not"
                     );
-                    context.submit(&vireo_protocol::Submission::Evidence(batch));
+                    watcher.own_claims.submit_defence(context, batch);
                 }
             }
         }

@@ -150,7 +150,7 @@ impl Orders {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
         validate_hosted_order(context, account, order)?;
-        self.admission.check_capacity(context.now_ms, account, self.orders.len())
+        self.admission.check_capacity(context.now_ms, account, &self.order_shares)
     }
 
     pub fn get_order(

@@ -29,7 +29,30 @@ impl Orders {
         if !is_revoked {
             self.set_phase(context, nullifier, Phase::Failed);
         }
+        if context.complete.is_none() {
+            return self.record_undated_failure(nullifier, failure);
+        }
         self.record_failure(nullifier, failure);
+        self.date_failure(context, nullifier);
+    }
+
+    fn record_undated_failure(&mut self, nullifier: Nullifier, failure: Failure) {
+        self.orders.entry(nullifier).and_modify(|order| order.stored.lifetime.mark_undated());
+        self.record_failure(nullifier, failure);
+    }
+
+    /// Moves the end of a newly failed order's lease, from which its tag derives, past every failure that a reader can
+    /// have seen. An older disk holds a lease that may have ended long ago.
+    fn date_failure(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let lifetime = self.orders[&nullifier].stored.lifetime;
+        let start_ms =
+            self.min_failure_time_ms.unwrap_or(0).saturating_sub(get_max_lease_duration_ms(&context.market));
+        let passed_ms = start_ms.max(context.complete.map_or(0, |complete| complete.ledger_time_ms));
+        if lifetime.lease_end_ms <= passed_ms || lifetime.is_undated() {
+            let lease_end_ms = lifetime.lease_end_ms.max(passed_ms + 1);
+            self.restore_lease(&nullifier, lease_end_ms);
+            context.log.append_change(LogRecord::LeaseRenewed { nullifier, lease_end_ms });
+        }
     }
 
     /// Applies a [`LogRecord::OrderFailed`].
@@ -38,13 +61,14 @@ impl Orders {
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
         (order.stored.failure, order.state) =
             (Some(failure), OrderState::Failed { failure, is_final: false });
+        self.has_undated_failures |= order.stored.lifetime.is_undated();
         self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
     }
 
     /// Applies a [`LogRecord::Restored`]. An earlier attempt can still trade.
     pub fn refuse_open_orders(&mut self) {
         for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
-            self.record_failure(nullifier, Failure::Refused);
+            self.record_undated_failure(nullifier, Failure::Refused);
         }
     }
 
@@ -71,6 +95,14 @@ impl Orders {
                 + get_max_lease_duration_ms(&context.market)
                 + RESTART_MARGIN_MS,
         );
+        if std::mem::take(&mut self.has_undated_failures) {
+            for nullifier in self.list_nullifiers(|order| order.stored.lifetime.is_undated()) {
+                let failure = self.orders[&nullifier].stored.failure.expect("the order has failed");
+                // A later lease must never be in the log of an order that the log shows as open.
+                context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
+                self.date_failure(context, nullifier);
+            }
+        }
         while let Some(&(lease_end_ms, nullifier)) = self.failed_orders.first()
             && lease_end_ms.max(min_time_ms) <= ledger_time_ms
         {

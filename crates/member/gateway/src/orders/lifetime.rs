@@ -66,8 +66,11 @@ impl Lifetime {
         // A front end's log is one more disk that may hold a finally failed order.
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
         let ledger_time_ms = context.estimate_ledger_time_ms();
+        // The estimate assumes a halt when no block arrives, but the gateway may only be disconnected.
+        let max_ledger_time_ms = (context.ledger.get_header())
+            .map_or(0, |header| header.ledger_time_ms + wall_time_ms.saturating_sub(header.wall_time_ms));
         let lifetime = Self {
-            deadline_ms: ledger_time_ms + remaining_ms,
+            deadline_ms: ledger_time_ms.max(max_ledger_time_ms) + remaining_ms,
             wall_deadline_ms: wall_time_ms + remaining_ms,
             lease_end_ms: ledger_time_ms + lease_ms,
         };
@@ -75,6 +78,15 @@ impl Lifetime {
             lifetime,
             AttemptBounds { max_expiry_ms: lifetime.deadline_ms, stop_ms: context.now_ms + remaining_ms },
         )
+    }
+
+    /// Marks an order that has failed while the ledger time was unknown. It needs no wall deadline any more.
+    pub(super) fn mark_undated(&mut self) {
+        self.wall_deadline_ms = u64::MAX;
+    }
+
+    pub(super) fn is_undated(&self) -> bool {
+        self.wall_deadline_ms == u64::MAX
     }
 
     /// Returns the bounds of an order that an earlier process stored. `header` is the current one.
@@ -131,9 +143,13 @@ impl Orders {
 
     /// Applies a [`LogRecord::LeaseRenewed`].
     pub fn restore_lease(&mut self, nullifier: &Nullifier, lease_end_ms: u64) {
-        if let Some(order) = self.orders.get_mut(nullifier) {
-            order.stored.lifetime.lease_end_ms = lease_end_ms;
+        let Some(order) = self.orders.get_mut(nullifier) else { return };
+        let lifetime = &mut order.stored.lifetime;
+        if self.failed_orders.remove(&(lifetime.lease_end_ms, *nullifier)) {
+            self.failed_orders.insert((lease_end_ms, *nullifier));
+            lifetime.wall_deadline_ms = 0;
         }
+        lifetime.lease_end_ms = lease_end_ms;
     }
 }
 

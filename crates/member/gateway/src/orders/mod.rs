@@ -51,6 +51,7 @@ use crate::{
     context::Context,
     identity::{compute_fingerprint, is_honoured, open_fingerprint},
     refusals::RefusalHistory,
+    shares::Shares,
     storage::StoredOrder,
     trades::OrderIdentity,
     venues::DecisionNode,
@@ -126,6 +127,7 @@ impl OpenOrder {
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
     orders: BTreeMap<Nullifier, OpenOrder>,
+    order_shares: Shares,
     /// The stored orders of accounts that the members file or the market does not list yet.
     unhosted_orders: Vec<StoredOrder>,
     /// The order of each attempt in progress, by the attempt's digest.
@@ -148,6 +150,8 @@ pub(crate) struct Orders {
     restored_inputs: RestoredInputs,
     /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
+    /// Whether any order may be [`Lifetime::is_undated`].
+    has_undated_failures: bool,
     /// The ledger time of the next scan for leases to renew.
     next_renewal_ms: u64,
     admission: Admission,
@@ -184,6 +188,7 @@ impl Orders {
             });
             if !is_known {
                 stored.failure.get_or_insert(Failure::Refused);
+                stored.lifetime.mark_undated();
                 self.restore_order(context, stored);
             }
         }
@@ -222,6 +227,7 @@ impl Orders {
     ) -> Option<(AccountIndex, StoredOrder)> {
         self.set_phase(context, *nullifier, Phase::Queued);
         let OpenOrder { account, stored, bounds, .. } = self.orders.remove(nullifier)?;
+        self.order_shares.remove_item(account);
         self.stop_times.remove(&(bounds.stop_ms, *nullifier));
         self.failed_orders.remove(&(stored.lifetime.lease_end_ms, *nullifier));
         Some((account, stored))
@@ -244,7 +250,13 @@ impl Orders {
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
         self.wall_clock.record_header(now_ms, header);
-        if !self.has_resumed && header.height > *self.start_height.get_or_insert(header.height) {
+        if self.start_height.is_none() {
+            self.start_height = Some(header.height);
+            // The leases are renewed at once, since the gateway may stop again before the next block.
+            for order in self.orders.values_mut().filter(|order| matches!(order.phase, Phase::Restored)) {
+                order.bounds = order.stored.lifetime.resume(now_ms, header);
+            }
+        } else if !self.has_resumed && Some(header.height) > self.start_height {
             self.resume_orders(context, header);
         }
         self.renew_leases(context);
@@ -328,12 +340,13 @@ impl Orders {
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
     }
 
-    /// Reports the quotes behind a hosted client's trade, which only its event on the ledger opens.
-    pub fn reveal_quotes(&mut self, context: &mut Context, effects: &TradeEffects) {
+    /// Reports the quotes behind a hosted client's trade, which only its event on the ledger opens. Returns whether
+    /// the open attempt has their notice.
+    pub fn reveal_quotes(&mut self, context: &mut Context, effects: &TradeEffects) -> bool {
         let TradeReference { nullifier, dealer, venue, .. } = effects.reference;
         self.dealer_refusals.record_trade(dealer);
-        let Some(order) = self.orders.get_mut(&nullifier) else { return };
-        let Phase::Attempting(attempt) = &order.phase else { return };
+        let Some(order) = self.orders.get_mut(&nullifier) else { return false };
+        let Phase::Attempting(attempt) = &order.phase else { return false };
         let key = NoticeKey::from_effects(effects);
         let Some(notice) =
             (attempt.notices.iter().filter_map(|(_, notice)| open_notice(notice, &key))).find(|notice| {
@@ -341,7 +354,7 @@ impl Orders {
                     && notice.quotes.iter().all(|quote| quote.prices.len() == effects.lines.len())
             })
         else {
-            return;
+            return false;
         };
         let quotes = notice.quotes.iter().filter_map(|quote| {
             let dealer = context.market.get_member_by_account(&quote.dealer)?.id.clone();
@@ -350,6 +363,7 @@ impl Orders {
         let instruments = order.stored.order.lines.iter().map(|line| line.instrument.clone()).collect();
         let state = OrderState::Matched { venue, instruments, quotes: quotes.collect() };
         order.report_state(context, nullifier, state);
+        true
     }
 
     /// Ends the order of `trade`, if it is open, and returns what identifies it from now on.
@@ -420,6 +434,7 @@ impl Orders {
     fn insert_order(&mut self, account: AccountIndex, nullifier: Nullifier, stored: StoredOrder) {
         let (phase, state) = (Phase::Restored, OrderState::Open);
         let (is_synced, bounds, limits, inputs, history) = Default::default();
+        self.order_shares.add_item(account);
         self.orders.insert(
             nullifier,
             OpenOrder { account, stored, is_synced, phase, bounds, limits, inputs, state, history },

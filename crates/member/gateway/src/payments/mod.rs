@@ -43,6 +43,7 @@ use crate::{
     context::{CallResult, Caller, Context, check_id, create_argument_error},
     finished::Fingerprint,
     reads::Reads,
+    shares::Shares,
 };
 
 const MAX_OPERATIONS: usize = 4_096;
@@ -52,6 +53,7 @@ const MAX_ATTEMPTS: u32 = 4;
 #[derive(Default)]
 pub(crate) struct Payments {
     operations: BTreeMap<Nullifier, Operation>,
+    operation_shares: Shares,
     /// The pool splits that the settlement nodes are yet to store, by the digest of their submission.
     unstored_splits: BTreeMap<Digest, PaymentAuthorization>,
     /// The ledger time by which the attempts of all earlier processes have expired.
@@ -116,7 +118,7 @@ impl Payments {
         let mut operation = Operation::new(request, Digest(context.rng.random()));
         let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
         operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);
-        self.operations.insert(operation.compute_nullifier(context), operation);
+        self.insert_operation(operation.compute_nullifier(context), operation);
     }
 
     /// Starts to redeem all that the account holds of the bond `asset`, and returns the operation's nullifier.
@@ -137,7 +139,7 @@ impl Payments {
             PaymentRequest::new(account, Purpose::Payment { kind, asset, payee, amounts: vec![face] }, id);
         let operation = Operation::new(request, Digest(context.rng.random()));
         let nullifier = operation.compute_nullifier(context);
-        self.operations.insert(nullifier, operation);
+        self.insert_operation(nullifier, operation);
         self.retry_operation(context, &nullifier);
         Some(nullifier)
     }
@@ -358,17 +360,22 @@ impl Payments {
             self.refused_calls.iter().find(|call| (call.0, call.1) == (caller, nullifier))
         {
             return Err(error.clone());
-        } else if self.operations.len() >= MAX_OPERATIONS {
+        } else if !self.operation_shares.has_capacity(operation.request.account, MAX_OPERATIONS) {
             return Err(ApiError::new(
                 ErrorCode::Overloaded,
-                format!("{MAX_OPERATIONS} payments are in progress"),
+                format!("the member has its share of payments in progress, at most {MAX_OPERATIONS}"),
             ));
         } else {
             operation.callers.insert(caller);
-            self.operations.insert(nullifier, operation);
+            self.insert_operation(nullifier, operation);
             self.retry_operation(context, &nullifier);
         }
         Ok(None)
+    }
+
+    fn insert_operation(&mut self, nullifier: Nullifier, operation: Operation) {
+        self.operation_shares.add_item(operation.request.account);
+        self.operations.insert(nullifier, operation);
     }
 
     /// Defers a refused payment until the split of its pool ends, and returns whether there is one. The ledger can
@@ -463,6 +470,7 @@ impl Payments {
         result: Result<Reply, ApiError>,
     ) {
         let Some(operation) = self.operations.remove(nullifier) else { return };
+        self.operation_shares.remove_item(operation.request.account);
         let funds = context.accounts.update_funds(operation.request.account);
         match operation.request.purpose {
             Purpose::PoolSplit { asset, .. } => funds.finish_split(nullifier, asset),

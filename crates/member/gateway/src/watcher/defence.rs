@@ -10,9 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::Digest;
+use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::RankedLine;
 use vireo_protocol::{
-    Configuration, Nullifier, Party, TradeEffects,
+    Configuration, EvidenceBatch, Nullifier, Party, Submission, TradeEffects,
     limits::{MAX_PROVED_VALUES, MAX_QUOTES_PER_ORDER},
 };
 use vireo_prover::{
@@ -82,6 +83,8 @@ pub(crate) struct OwnClaims {
     claims: HashMap<Nullifier, OwnClaim>,
     /// (response deadline, claim)
     challenges: BTreeSet<(u64, Nullifier)>,
+    /// The evidence that no quorum has stored, by its digest, with a ledger time by which its windows have ended.
+    unstored_defences: HashMap<Digest, (Submission, u64)>,
     /// The ledger time at which the gateway caught up.
     start_time_ms: Option<u64>,
     /// The claims that may have matched before this process started and that no search of the archive has covered,
@@ -180,6 +183,28 @@ impl OwnClaims {
             }
             Completion(Completed::ArchiveSearched(verify_notices(&configuration, candidates, &mut rng)))
         });
+    }
+
+    pub fn submit_defence(&mut self, context: &mut Context, batch: EvidenceBatch) {
+        let deadline_ms =
+            context.estimate_ledger_time_ms() + context.configuration.parameters.response_window_ms;
+        let submission = Submission::Evidence(batch);
+        self.unstored_defences.insert(context.submit(&submission), (submission, deadline_ms));
+    }
+
+    /// Repeats a defence whose delivery has timed out in real time, which also passes while the ledger is halted.
+    pub(super) fn handle_submission(
+        &mut self,
+        context: &mut Context,
+        digest: &Digest,
+        outcome: &SubmissionOutcome,
+    ) {
+        if let Some((submission, deadline_ms)) = self.unstored_defences.remove(digest)
+            && *outcome == SubmissionOutcome::TimedOut
+            && context.estimate_ledger_time_ms() < deadline_ms
+        {
+            self.unstored_defences.insert(context.submit(&submission), (submission, deadline_ms));
+        }
     }
 
     /// Defends the claims that are unanswered after half of their response window.

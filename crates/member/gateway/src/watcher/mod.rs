@@ -7,6 +7,7 @@
 //! in every check, and its claim is challenged only when the remaining ledger time requires it.
 
 mod defence;
+mod missing_notices;
 mod notices;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -105,6 +106,7 @@ pub(crate) struct Watcher {
     claim_index: HashMap<(VenueId, Digest), Nullifier>,
     early_notices: EarlyNotices,
     pub own_claims: OwnClaims,
+    pub missing_notices: missing_notices::MissingNotices,
     /// `None` while a check is in progress, or while there is no claim.
     next_check_ms: Option<u64>,
     is_verifying: bool,
@@ -345,6 +347,7 @@ impl Watcher {
     }
 
     pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: SubmissionOutcome) {
+        self.own_claims.handle_submission(context, digest, &outcome);
         let Some(callers) = self.callers.remove(digest) else { return };
         let result = match outcome {
             SubmissionOutcome::Stored => Ok(Reply::ChallengesStored),

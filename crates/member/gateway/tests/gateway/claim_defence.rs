@@ -51,13 +51,13 @@ fn keep_the_challenge_bond_while_one_decision_node_sends_invalid_notices() {
     }
 }
 
-fn create_claim(fixture: &mut Fixture) -> Nullifier {
+pub fn create_claim(fixture: &mut Fixture) -> Nullifier {
     let claim = fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap().status.nullifier;
     fixture.run_until(|fixture| fixture.count_trades() == 1);
     claim
 }
 
-fn crash_venues(fixture: &mut Fixture) {
+pub fn crash_venues(fixture: &mut Fixture) {
     for venue in fixture.network.configuration.venues.clone() {
         let nodes = venue.decision_nodes.into_iter().chain(venue.instruction_nodes);
         nodes.for_each(|node| fixture.simulation.crash_node(node));

@@ -248,6 +248,10 @@ impl Fixture {
         self
     }
 
+    pub fn get_archive_directory(&self) -> std::path::PathBuf {
+        self.archive_directory.get().unwrap().path().join(vireo_gateway::AUCTION_DIRECTORY)
+    }
+
     pub fn fund_members(mut self) -> Self {
         self.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
         DEALERS.into_iter().for_each(|dealer| self.deposit_notes(dealer, BOND_ID, &[10 * MILLION]));

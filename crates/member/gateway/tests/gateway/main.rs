@@ -20,6 +20,7 @@ mod order_aliases;
 mod order_ids;
 mod order_limits;
 mod orders;
+mod outages;
 mod payments;
 mod price_requests;
 mod restarts;

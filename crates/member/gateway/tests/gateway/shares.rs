@@ -44,3 +44,36 @@ fn accept_a_challenge_while_another_member_has_its_share_in_progress() {
 
     assert_eq!(count_refusals(&mut fixture, 300, create_call), [300 - 256, 0]);
 }
+
+#[test]
+fn accept_a_payment_while_another_member_has_its_share_in_progress() {
+    let mut fixture = Fixture::new(2);
+    admit_member(&mut fixture, NEW_CLIENT, CLIENT);
+    // Each withdrawal waits for its issuer.
+    fixture.simulation.crash_node(vireo_prover::testing::derive_test_key("issuer"));
+    let create_call = |member: &str, index: u32| Call::SubmitPayment {
+        member: parse_member(member),
+        payment: NewPayment {
+            payment_id: index.to_string(),
+            asset: "USD".parse().unwrap(),
+            action: PaymentAction::Withdraw { amount: 1 },
+            reference: String::new(),
+        },
+    };
+
+    assert_eq!(count_refusals(&mut fixture, 4_100, create_call), [4, 0]);
+}
+
+#[test]
+fn accept_an_order_while_another_member_has_its_share_open() {
+    let mut fixture = Fixture::new(3);
+    admit_member(&mut fixture, NEW_CLIENT, CLIENT);
+    fixture.committee.set_halted(true);
+    fixture.run_for(5_000);
+    let create_call = |member: &str, index: u32| Call::SubmitOrder {
+        member: parse_member(member),
+        order: create_order(&index.to_string(), MILLION, vireo_protocol::Mode::Proven),
+    };
+
+    assert_eq!(count_refusals(&mut fixture, 131_080, create_call), [8, 0]);
+}

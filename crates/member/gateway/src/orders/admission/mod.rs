@@ -17,9 +17,10 @@ use vireo_protocol::{Nullifier, VenueId};
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode},
+    shares::Shares,
 };
 
-/// The bound on orders that have neither a trade nor a final failure.
+/// The bound on one account's orders that have neither a trade nor a final failure.
 const MAX_OPEN_ORDERS: usize = 1 << 17;
 /// A venue may hold the matches of one period, which lasts this long on a network without delay.
 const MIN_PERIOD_MS: u64 = 1_000;
@@ -73,10 +74,10 @@ impl Admission {
         &self,
         now_ms: u64,
         account: AccountIndex,
-        open_order_count: usize,
+        open_orders: &Shares,
     ) -> Result<(), ApiError> {
-        let message = if open_order_count >= MAX_OPEN_ORDERS {
-            format!("the gateway has {MAX_OPEN_ORDERS} open orders")
+        let message = if !open_orders.has_capacity(account, MAX_OPEN_ORDERS) {
+            format!("the member has its share of open orders, at most {MAX_OPEN_ORDERS}")
         } else if self.is_in_outage(now_ms) {
             return Ok(());
         } else if self.is_metered(now_ms) && self.queue.len() >= self.compute_max_queue_length(now_ms) {

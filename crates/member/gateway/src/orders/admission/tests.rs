@@ -108,7 +108,7 @@ impl Model {
         gateway.due_order_count += order_count;
         while gateway.due_order_count >= 1.0 {
             gateway.due_order_count -= 1.0;
-            if gateway.admission.check_capacity(now_ms, 0, 0).is_ok() {
+            if gateway.admission.check_capacity(now_ms, 0, &Shares::default()).is_ok() {
                 gateway.admission.push_order(NULLIFIER);
                 gateway.arrival_times_ms.push_back(now_ms);
             } else {
@@ -259,20 +259,24 @@ fn refuse_only_the_account_whose_orders_keep_waiting_for_notes() {
     admission.advance(MIN_PERIOD_MS, 1, 0);
     admission.count_outcome(MIN_PERIOD_MS, 0);
 
-    assert_eq!(admission.check_capacity(MIN_PERIOD_MS, 1, 0), Ok(()));
+    assert_eq!(admission.check_capacity(MIN_PERIOD_MS, 1, &Shares::default()), Ok(()));
     assert_eq!(
-        [1, 2].map(|account| admission.check_capacity(MIN_PERIOD_MS + 1, account, 0).is_ok()),
+        [1, 2]
+            .map(|account| admission.check_capacity(MIN_PERIOD_MS + 1, account, &Shares::default()).is_ok()),
         [false, true]
     );
     admission.remove_note_waiter(0, 1, NULLIFIER);
-    assert_eq!(admission.check_capacity(MIN_PERIOD_MS + 1, 1, 0), Ok(()));
+    assert_eq!(admission.check_capacity(MIN_PERIOD_MS + 1, 1, &Shares::default()), Ok(()));
 }
 
 #[test]
 fn refuse_orders_with_a_retry_hint_at_the_bound_on_open_orders() {
     let admission = Admission::default();
 
-    assert_eq!(admission.check_capacity(0, 0, MAX_OPEN_ORDERS - 1), Ok(()));
-    let error = admission.check_capacity(0, 0, MAX_OPEN_ORDERS).unwrap_err();
+    let mut open_orders = Shares::default();
+    (1..MAX_OPEN_ORDERS).for_each(|_| open_orders.add_item(0));
+    assert_eq!(admission.check_capacity(0, 0, &open_orders), Ok(()));
+    open_orders.add_item(0);
+    let error = admission.check_capacity(0, 0, &open_orders).unwrap_err();
     assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
 }

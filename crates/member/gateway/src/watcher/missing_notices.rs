@@ -1,0 +1,130 @@
+//! Fetches the notices of hosted clients' proven trades that the auction archive lacks.
+//!
+//! A venue sends a notice once, so a gateway that is down or disconnected misses it. The venue keeps it for as long as
+//! the trade could have been challenged as a claim.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_crypto::Digest;
+use vireo_market::messages::{SealedNotice, ToVenue};
+use vireo_protocol::{
+    DecisionCertificate, Nullifier, TradeReference, VenueId,
+    limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
+};
+use vireo_prover::is_notice_within_limits;
+use vireo_runtime::Priority;
+
+use super::{MAX_CHECK_INTERVAL_MS, MAX_CLAIMS_PER_FETCH};
+use crate::{
+    auctions::scan_recent_notices,
+    context::{Completed, Completion, Context},
+    venues::DecisionNode,
+};
+
+struct MissingNotice {
+    nullifier: Nullifier,
+    venue: VenueId,
+    /// The ledger time of the trade.
+    settled_ms: u64,
+    fetch_count: u32,
+    /// A bit for each member whose notice has been archived.
+    senders: u8,
+}
+
+#[derive(Default)]
+pub(crate) struct MissingNotices {
+    /// By trade digest.
+    trades: BTreeMap<Digest, MissingNotice>,
+    is_search_started: bool,
+    /// `None` until the archive has been searched for the notices that earlier processes recorded.
+    next_fetch_ms: Option<u64>,
+}
+
+/// Returns the ledger time of the oldest trade whose notice a venue may still have.
+fn get_min_settled_ms(context: &Context) -> u64 {
+    let retention_ms =
+        context.get_attempt_lifetime_ms() + context.configuration.parameters.get_max_challenge_period_ms();
+    context.estimate_ledger_time_ms().saturating_sub(retention_ms)
+}
+
+impl MissingNotices {
+    pub fn add_trade(&mut self, context: &Context, reference: &TradeReference, settled_ms: u64) {
+        let &TradeReference { nullifier, venue, trade_digest, .. } = reference;
+        if context.auctions.directory.is_some() && settled_ms >= get_min_settled_ms(context) {
+            self.trades.insert(
+                trade_digest,
+                MissingNotice { nullifier, venue, settled_ms, fetch_count: 0, senders: 0 },
+            );
+        }
+    }
+
+    /// Archives one notice from each member, until they include a correct one.
+    pub fn handle_notice(
+        &mut self,
+        context: &Context,
+        sender: DecisionNode,
+        certificate: &DecisionCertificate,
+        notice: &SealedNotice,
+    ) {
+        let trade_digest = notice.decision.decision.trade_digest;
+        if let Some(trade) = self.trades.get_mut(&trade_digest)
+            && trade.venue == sender.venue
+            && trade.senders & 1 << sender.index == 0
+            && certificate.signatures.len() == DECISION_QUORUM
+            && is_notice_within_limits(notice)
+        {
+            context.auctions.record_claim_notice(context.estimate_ledger_time_ms(), certificate, notice);
+            trade.senders |= 1 << sender.index;
+            if trade.senders.count_ones() as usize >= DECISION_WEAK_QUORUM {
+                self.trades.remove(&trade_digest);
+            }
+        }
+    }
+
+    pub fn handle_complete(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.is_search_started, true) {
+            self.start_search(context);
+        }
+        let Some(next_fetch_ms) = self.next_fetch_ms.as_mut().filter(|due_ms| **due_ms <= context.now_ms)
+        else {
+            return;
+        };
+        *next_fetch_ms = context.now_ms + MAX_CHECK_INTERVAL_MS;
+        let min_settled_ms = get_min_settled_ms(context);
+        self.trades.retain(|_, trade| trade.settled_ms >= min_settled_ms);
+        let mut trades: Vec<_> = self.trades.iter_mut().collect();
+        trades.sort_by_key(|(_, trade)| (trade.fetch_count, trade.settled_ms));
+        let mut fetches = BTreeMap::<_, Vec<_>>::new();
+        for (&trade_digest, trade) in trades.into_iter().take(MAX_CLAIMS_PER_FETCH) {
+            fetches.entry(trade.venue).or_default().push((trade.nullifier, trade_digest));
+            trade.fetch_count += 1;
+        }
+        for (venue, claims) in fetches {
+            let members = context.configuration.venues[usize::from(venue)].decision_nodes;
+            context.effects.outbox.broadcast(members, &ToVenue::FetchDecisions { claims });
+        }
+    }
+
+    pub fn finish_search(&mut self, archived_trades: &[Digest]) {
+        archived_trades.iter().for_each(|trade_digest| _ = self.trades.remove(trade_digest));
+        self.next_fetch_ms = Some(0);
+    }
+
+    fn start_search(&mut self, context: &mut Context) {
+        let Some(directory) = context.auctions.directory.clone().filter(|_| !self.trades.is_empty()) else {
+            return self.finish_search(&[]);
+        };
+        let mut trade_digests: BTreeSet<_> = self.trades.keys().copied().collect();
+        let min_time_ms = get_min_settled_ms(context).saturating_sub(context.get_attempt_lifetime_ms());
+        context.effects.spawn_job(Priority::Normal, move || {
+            let mut archived_trades = Vec::new();
+            let result = scan_recent_notices(&directory, min_time_ms, |_, notice| {
+                archived_trades.extend(trade_digests.take(&notice.decision.decision.trade_digest));
+            });
+            if let Err(error) = result {
+                tracing::error!(%error, "cannot read the notices of recent trades from the auction archive");
+            }
+            Completion(Completed::ArchivedTradesListed(archived_trades))
+        });
+    }
+}

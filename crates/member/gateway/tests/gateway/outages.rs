@@ -1,0 +1,123 @@
+//! What a restart, a restore, a disconnection or a halt must not cost.
+
+use vireo_gateway::{api::*, find_match_notices};
+use vireo_protocol::{Event, Mode, rpc::LedgerRequest};
+
+use crate::{
+    claim_defence::{crash_venues, create_claim},
+    deadlines::create_long_order,
+    fixture::*,
+};
+
+fn list_failures(fixture: &mut Fixture, after_tag: Option<u64>) -> Vec<FailedOrder> {
+    match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
+        Ok(Reply::Failures(orders)) => orders,
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[test]
+fn list_the_failure_of_an_order_from_an_older_disk_after_those_that_a_reader_has_passed() {
+    for is_cancelled_at_start in [false, true] {
+        let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+        fixture.set_venues_paused(true);
+        fixture.submit_order(&create_long_order("long")).unwrap();
+        let old_disk = fixture.simulation.copy_disk(gateway);
+        fixture.submit_order(&create_order("short", MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_failure("short");
+        let passed_tag = list_failures(&mut fixture, None)[0].tag;
+
+        fixture.simulation.restore_disk(gateway, old_disk);
+        fixture.simulation.restart_node(gateway);
+        if is_cancelled_at_start {
+            fixture.start_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: true });
+        }
+        fixture.wait_for_failure("long");
+
+        let orders = list_failures(&mut fixture, Some(passed_tag));
+        assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["long"]);
+    }
+}
+
+#[test]
+fn give_an_order_that_is_accepted_during_a_disconnection_its_whole_lifetime() {
+    let mut fixture = Fixture::new_funded(2);
+    let settlement_nodes = fixture.network.configuration.settlement_nodes;
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        envelope.peer != get_gateway(CLIENT) || !settlement_nodes.contains(sender)
+    });
+    fixture.run_for(35_000);
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn continue_an_order_across_restarts_that_follow_each_other_closely() {
+    let mut fixture = Fixture::new_funded(3);
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    for _ in 0..3 {
+        fixture.simulation.crash_node(get_gateway(CLIENT));
+        fixture.run_for(3_500);
+        // The gateway is ready, and stops again before the next block.
+        fixture.committee.set_halted(true);
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(300);
+        fixture.committee.set_halted(false);
+    }
+    fixture.set_venues_paused(false);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
+    let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    fixture.run_for(1_500);
+    let mut count_notices_after_restart = || {
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(1_500);
+        fixture.simulation.crash_node(get_gateway(CLIENT));
+        let events = fixture.committee.list_events();
+        let trades = events.iter().filter_map(|event| match event {
+            Event::TradeSettled(effects) => Some(&**effects),
+            _ => None,
+        });
+        let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+        notices.iter().filter(|(_, notice)| notice.quotes.len() == DEALERS.len()).count()
+    };
+
+    let notice_count = count_notices_after_restart();
+    assert!(notice_count > 0);
+    assert_eq!(count_notices_after_restart(), notice_count);
+}
+
+#[test]
+fn repeat_a_defence_that_no_settlement_node_received_during_a_long_halt() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    let claim = create_claim(&mut fixture);
+    crash_venues(&mut fixture);
+    fixture.send_call(DEALERS[0], Call::Challenge { claims: vec![claim] }).unwrap();
+    fixture
+        .simulation
+        .set_message_filter(|_, envelope| !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_))));
+    fixture.run_for(fixture.network.configuration.parameters.response_window_ms / 2 + 3_000);
+
+    fixture.committee.set_halted(true);
+    fixture.run_for(25_000);
+    fixture.committee.set_halted(false);
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    assert!(fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+}
