@@ -128,7 +128,6 @@ impl Subscription {
             .take(max_count)
             .map(|(sequence, body)| (sequence, body.clone()))
             .collect();
-        drop(last_passed_sequence);
         drop(queue);
         let pass_event = |(sequence, body)| {
             self.cursor.live = Some(EventCursor { sequence: sequence + 1, ..live });
