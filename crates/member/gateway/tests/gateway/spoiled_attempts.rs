@@ -182,3 +182,17 @@ fn send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost() {
     assert_eq!((fixture.count_trades(), fixture.count_refusals()), (1, 1));
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
+
+#[test]
+fn readmit_a_refused_dealer_once_if_no_other_quote_is_within_the_limit() {
+    for (invalid_quote_count, expected_counts) in [(2, (2, 2)), (6, (3, 1))] {
+        let mut fixture = create_fixture(invalid_quote_count);
+        let mut order = NewOrder { lifetime_ms: Some(7_000), ..create_order("b", MILLION, Mode::Proven) };
+        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("99.6").unwrap());
+
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(7_000);
+
+        assert_eq!((fixture.count_refusals(), fixture.count_trades()), expected_counts);
+    }
+}

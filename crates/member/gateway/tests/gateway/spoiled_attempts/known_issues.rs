@@ -170,17 +170,6 @@ fn trade_an_affordable_package_behind_an_unaffordable_one() {
 }
 
 #[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn trade_a_short_order_whose_only_eligible_dealer_is_refused_twice() {
-    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
-    spoil_quotes(&mut fixture, 2);
-    fixture.prices.remove(DEALERS[0]);
-    fixture.start_order(&NewOrder { lifetime_ms: Some(7_000), ..create_order("a", MILLION, Mode::Proven) });
-
-    check_best_dealer_wins(&mut fixture, "a");
-}
-
-#[test]
 #[should_panic(expected = "the refused quote has no last state")]
 fn expire_a_refused_quote_whose_dealer_wins_the_repeated_auction() {
     let mut fixture = Fixture::new_funded(5);
