@@ -158,3 +158,38 @@ fn report_a_node_that_started_on_a_wrong_clock_as_not_ready_until_it_is_correcte
     (5..11).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
     wait_until(|| network.request_readiness(0) == Some(false));
 }
+
+#[test]
+fn export_each_trade_under_its_own_date_after_a_clock_correction() {
+    let network = SteppedNetwork::start();
+    let (directory, node_count) = (&network.directory, network.network.get_endpoints().nodes.len());
+    let key = directory.run_vireo("drop-copy create-key --output reader.key");
+    for name in (0..7).map(|index| format!("decision-0-{index}")) {
+        let setting = format!("drop_copy_keys=[{:?}]", key.trim());
+        directory
+            .run_vireo(&format!("ceremony configure-node --directory net --name {name} --set {setting}"));
+        network.network.kill_node(&name).and_then(|()| network.network.restart_node(&name)).unwrap();
+    }
+    network.runtime.block_on(network.network.wait_until_ready()).unwrap();
+    network.unlink_shared_memory();
+    // The clocks show 23:30 UTC, or one hour more.
+    let day_seconds = 24 * HOUR_SECONDS;
+    let base_seconds = 2 * day_seconds - 1_800 - jiff::Timestamp::now().as_second() % day_seconds;
+    let dates =
+        [("A1", 0), ("A2", HOUR_SECONDS), ("A3", 0), ("A4", HOUR_SECONDS)].map(|(id, offset_seconds)| {
+            network.set_offsets(0..node_count, base_seconds + offset_seconds);
+            network.wait_for_blocks(8);
+            let time = jiff::Timestamp::from_millisecond(network.settle_claim(id) as i64).unwrap();
+            time.strftime("%F").to_string()
+        });
+    assert!(dates[0] < dates[1] && dates[..2] == dates[2..], "{dates:?}");
+    for date in &dates[..2] {
+        directory.run_vireo(&format!(
+            "drop-copy export --venue 0 --key-file reader.key --date {date} --output {date}.csv"
+        ));
+        let file = directory.read_file(&format!("{date}.csv"));
+        let trade_dates =
+            Vec::from_iter(file.lines().skip(1).map(|row| &row.split(',').nth(3).unwrap()[..10]));
+        assert_eq!(trade_dates, [date, date]);
+    }
+}

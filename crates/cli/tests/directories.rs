@@ -71,4 +71,13 @@ fn keep_address_overrides_and_the_market_when_the_ceremony_is_repeated() {
     assert!(
         read_json::<Addresses>(layout.get_addresses_file()).unwrap().rpc.contains_key(&PublicKey([1; 32]))
     );
+
+    let market = directory.read_file("net/market.json");
+    fs::write(directory.get_path("fx.csv"), "instrument_id,kind,currency,base_currency\nEURUSD,fx,USD,EUR\n")
+        .unwrap();
+    let build_market = "ceremony build-market --directory net --instruments fx.csv";
+    directory.check_error(build_market, 1, "give another market");
+    assert_eq!(directory.read_file("net/market.json"), market);
+    fs::remove_file(layout.get_market_file()).unwrap();
+    assert_eq!(directory.run_vireo(build_market), directory.run_vireo(build_market));
 }

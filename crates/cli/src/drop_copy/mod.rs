@@ -28,6 +28,12 @@ use crate::{
     output::{InvalidArgument, OutputFormat, check_absent},
 };
 
+const DAY_MS: u64 = 86_400_000;
+/// How far beyond a day its blocks are searched. After a correction of the clocks or a change of the time zone, they are
+/// not contiguous.
+const SCAN_MARGIN_MS: u64 = 2 * DAY_MS;
+const FETCH_ADVICE: &str = "run `vireo change submit` on that change's file, or `vireo market fetch`";
+
 #[derive(clap::Subcommand)]
 pub enum DropCopyCommand {
     /// Generate a reader's key, and print the public key that the decision nodes must list in drop_copy_keys
@@ -115,19 +121,40 @@ impl TradeSource {
         Ok(Self { arguments, network, market, ledger, start_header, terms_reader, grantor: None })
     }
 
-    /// Returns the first height whose date satisfies `is_reached`, or the one after `start_header`.
-    async fn find_first_height(&mut self, is_reached: impl Fn(Date) -> bool) -> Result<u64> {
+    /// Returns a height whose header satisfies `is_reached` while its parent does not, or the one after `start_header`.
+    async fn search_headers(&mut self, is_reached: impl Fn(&Market, &Header) -> bool) -> Result<u64> {
         let mut heights = 1..self.start_header.height + 1;
         while !heights.is_empty() {
             let height = heights.start.midpoint(heights.end);
-            let date = self.market.get_trade_date(self.ledger.read_header(height).await?.wall_time_ms);
-            heights = if is_reached(date) { heights.start..height } else { height + 1..heights.end };
+            let header = self.ledger.read_header(height).await?;
+            heights = if is_reached(&self.market, &header) {
+                heights.start..height
+            } else {
+                height + 1..heights.end
+            };
         }
         Ok(heights.start)
     }
 
+    /// Returns the height at which the clock of `anchor` would show `unix_ms` if it ran on ledger time.
+    ///
+    /// Unlike wall time, ledger time never steps back. It stops in a halt, which only moves the result away from `anchor`.
+    async fn estimate_height(&mut self, anchor: Header, unix_ms: u64) -> Result<u64> {
+        let ledger_time_ms = (anchor.ledger_time_ms + unix_ms).saturating_sub(anchor.wall_time_ms);
+        self.search_headers(|_, header| header.ledger_time_ms >= ledger_time_ms).await
+    }
+
+    fn compute_midnight_ms(&self, date: Date) -> u64 {
+        self.market.calendar.compute_unix_ms(date, 0, 0).unwrap_or(0)
+    }
+
+    /// Returns a cursor that precedes every block of `date`.
     async fn find_start_of_day(&mut self, argument_name: &'static str, date: Date) -> Result<FeedCursor> {
-        let current_date = self.market.get_trade_date(self.start_header.wall_time_ms);
+        ensure!(
+            !self.market.is_behind(self.ledger.get_configuration()),
+            "{argument_name} requires the market's time zone, and this directory lacks a market update; {FETCH_ADVICE}"
+        );
+        let current_date = get_header_date(&self.market, &self.start_header);
         if date > current_date {
             return Err(InvalidArgument::new(
                 argument_name,
@@ -135,7 +162,8 @@ impl TradeSource {
             )
             .into());
         }
-        Ok(FeedCursor::from_height(self.find_first_height(|other| other >= date).await?))
+        let unix_ms = self.compute_midnight_ms(date).saturating_sub(SCAN_MARGIN_MS);
+        Ok(FeedCursor::from_height(self.estimate_height(self.start_header, unix_ms).await?))
     }
 
     /// Obtains a capability, unless `ledger` has one from a current decision node.
@@ -151,12 +179,16 @@ impl TradeSource {
         Ok(())
     }
 
-    /// Returns the trades that become final in the next page of the ledger.
-    async fn read_trades(&mut self, scanner: &mut OutcomeScanner) -> Result<Vec<ReportedTrade>> {
+    /// Returns the trades that become final in the next page of the ledger, if their trade date `is_selected`.
+    async fn read_trades(
+        &mut self,
+        scanner: &mut OutcomeScanner,
+        mut is_selected: impl FnMut(Date) -> bool,
+    ) -> Result<Vec<ReportedTrade>> {
         self.renew_capability().await?;
         let selection = Selection::Trades { venue: self.arguments.venue, first_height: scanner.next_height };
-        let trades = scanner
-            .scan_page(&self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?);
+        let page = self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?;
+        let trades = scanner.scan_page(&page, |header| is_selected(get_header_date(&self.market, header)));
         let get_period = |trade: &FinalTrade| trade.accepted_header.ledger_time_ms / PERIOD_MS;
         let (mut sorted_trades, mut terms) = (Vec::from_iter(&trades), std::collections::BTreeMap::new());
         sorted_trades.sort_by_key(|trade| get_period(trade));
@@ -188,6 +220,10 @@ impl TradeSource {
     }
 }
 
+fn get_header_date(market: &Market, header: &Header) -> Date {
+    market.get_block_date(header.wall_time_ms, header.ledger_time_ms)
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_command(command: DropCopyCommand) -> Result<()> {
     match command {
@@ -204,8 +240,14 @@ async fn print_feed(FeedArguments { source, after, from_date, follow }: FeedArgu
         None => after.unwrap_or(FeedCursor::from_height(1)),
     };
     let mut scanner = OutcomeScanner::new(start, u64::MAX);
+    // The feed has no gap after its first trade, even if the clocks step back.
+    let mut has_started = false;
+    let mut is_selected = |date| {
+        has_started |= from_date.is_none_or(|from_date| date >= from_date);
+        has_started
+    };
     while follow || scanner.next_height <= source.start_header.height {
-        for trade in source.read_trades(&mut scanner).await? {
+        for trade in source.read_trades(&mut scanner, &mut is_selected).await? {
             let table =
                 create_trade_table(&source.market, source.arguments.venue, std::slice::from_ref(&trade));
             writeln!(
@@ -222,15 +264,21 @@ async fn export_day(ExportArguments { source, date, output, format }: ExportArgu
     check_absent(&output)?;
     let mut source = TradeSource::connect(source).await?;
     let start = source.find_start_of_day("--date", date).await?;
-    let last_height = source.find_first_height(|other| other > date).await? - 1;
+    let boundary_height =
+        source.search_headers(|market, header| get_header_date(market, header) > date).await? - 1;
+    let anchor = source.ledger.read_header(boundary_height.max(1)).await?;
+    let end_height =
+        source.estimate_height(anchor, source.compute_midnight_ms(date) + DAY_MS + SCAN_MARGIN_MS).await?;
     let (mut scanner, mut trades, mut content) =
-        (OutcomeScanner::new(start, last_height), Vec::new(), Vec::new());
+        (OutcomeScanner::new(start, end_height - 1), Vec::new(), Vec::new());
     while !scanner.is_complete() {
-        trades.extend(source.read_trades(&mut scanner).await?);
+        trades.extend(source.read_trades(&mut scanner, |trade_date| trade_date == date).await?);
     }
+    let last_height =
+        trades.iter().map(|(trade, _)| trade.accepted_header.height).fold(boundary_height, u64::max);
     create_trade_table(&source.market, source.arguments.venue, &trades).write_csv(&mut content)?;
     write_private_file(&output, &content)?;
-    let has_day_ended = last_height < source.start_header.height;
+    let has_day_ended = get_header_date(&source.market, &source.start_header) > date;
     let remark = if has_day_ended { "" } else { ". That day has not ended, so more trades may follow" };
     format.print_result(
         &json!({ "trade_count": trades.len(), "last_height": last_height, "has_day_ended": has_day_ended }),

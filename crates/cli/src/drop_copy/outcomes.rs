@@ -82,16 +82,22 @@ impl OutcomeScanner {
         self.next_height > self.last_accepted_height && self.pending_claims.is_empty()
     }
 
-    /// Returns the trades that become final in `page`, which must start at `next_height`.
-    pub fn scan_page(&mut self, page: &PublicPage) -> Vec<FinalTrade> {
+    /// Returns the trades that become final in `page`, which must start at `next_height`. It ignores those
+    /// whose accepting block fails `is_selected`.
+    pub fn scan_page(
+        &mut self,
+        page: &PublicPage,
+        mut is_selected: impl FnMut(&Header) -> bool,
+    ) -> Vec<FinalTrade> {
         let mut trades = Vec::new();
         for block in &page.blocks {
             let (header, height) = (block.certificate.header, block.certificate.header.height);
+            let is_accepting = height <= self.last_accepted_height && is_selected(&header);
             for record in &block.records {
                 let Some((nullifier, trade_tag)) = record.nullifier.zip(record.trade_tag) else { continue };
                 let (mode, accepted_header) = match record.kind {
-                    EventKind::TradeSettled if height <= self.last_accepted_height => (Mode::Proven, header),
-                    EventKind::ClaimAccepted if height <= self.last_accepted_height => {
+                    EventKind::TradeSettled if is_accepting => (Mode::Proven, header),
+                    EventKind::ClaimAccepted if is_accepting => {
                         self.pending_claims.insert(nullifier, header);
                         self.pending_heights.insert((height, nullifier));
                         continue;
@@ -164,7 +170,7 @@ mod tests {
                 }
             });
         let page = PublicPage { blocks: blocks.collect(), last_height: 5, next_sequence: 0 };
-        let trades = OutcomeScanner::new(cursor, last_accepted_height).scan_page(&page);
+        let trades = OutcomeScanner::new(cursor, last_accepted_height).scan_page(&page, |_| true);
         trades
             .iter()
             .map(|trade| (trade.nullifier.0[0], trade.is_settled, trade.cursor.to_string()))

@@ -13,7 +13,7 @@ use vireo_reports::{
 };
 use vireo_tables::Keyword;
 
-use super::outcomes::FinalTrade;
+use super::{FETCH_ADVICE, outcomes::FinalTrade};
 
 /// A final trade, with its terms unless they are missing.
 pub(super) type ReportedTrade = (FinalTrade, Option<TradeTerms>);
@@ -26,8 +26,7 @@ pub(super) fn check_terms(market: &Market, trade: &FinalTrade, terms: &TradeTerm
                 .lines
                 .iter()
                 .all(|(assets, amounts)| TradeLine::new(market, *assets, amounts).pricing.is_some()),
-        "trade {} requires a market update that this directory lacks; run `vireo change submit` on that change's file, or \
-         `vireo market fetch`",
+        "trade {} requires a market update that this directory lacks; {FETCH_ADVICE}",
         trade.nullifier
     );
     Ok(())

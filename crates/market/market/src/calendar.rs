@@ -24,6 +24,12 @@ impl TimeZone {
     pub fn as_str(&self) -> &str {
         &self.name
     }
+
+    fn get_date(&self, unix_ms: u64) -> Date {
+        let timestamp =
+            i64::try_from(unix_ms).ok().and_then(|unix_ms| Timestamp::from_millisecond(unix_ms).ok());
+        Date(self.rules.to_datetime(timestamp.unwrap_or(Timestamp::MAX)).date())
+    }
 }
 
 impl Default for TimeZone {
@@ -71,7 +77,7 @@ impl Calendar {
     }
 
     /// A local time that occurs twice is its first occurrence, and one that is skipped moves forward by the gap.
-    pub(crate) fn compute_unix_ms(&self, date: Date, hour: u8, minute: u8) -> Option<u64> {
+    pub fn compute_unix_ms(&self, date: Date, hour: u8, minute: u8) -> Option<u64> {
         let time = jiff::civil::Time::new(hour.try_into().ok()?, minute.try_into().ok()?, 0, 0).ok()?;
         let timestamp = self.time_zone.rules.to_timestamp(date.0.to_datetime(time)).ok()?;
         timestamp.as_millisecond().try_into().ok()
@@ -81,8 +87,14 @@ impl Calendar {
 impl Market {
     /// Returns the date in the market's time zone at `unix_ms`.
     pub fn get_trade_date(&self, unix_ms: u64) -> Date {
-        let timestamp =
-            i64::try_from(unix_ms).ok().and_then(|unix_ms| Timestamp::from_millisecond(unix_ms).ok());
-        Date(self.calendar.time_zone.rules.to_datetime(timestamp.unwrap_or(Timestamp::MAX)).date())
+        self.calendar.time_zone.get_date(unix_ms)
+    }
+
+    /// Returns the date of a block in the time zone that was in force at its `ledger_time_ms`.
+    pub fn get_block_date(&self, wall_time_ms: u64, ledger_time_ms: u64) -> Date {
+        let mut superseded = self.history.superseded_time_zones.iter();
+        (superseded.find(|(_, superseded_at_ms)| ledger_time_ms <= *superseded_at_ms))
+            .map_or(&self.calendar.time_zone, |(time_zone, _)| time_zone)
+            .get_date(wall_time_ms)
     }
 }

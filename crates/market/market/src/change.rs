@@ -125,6 +125,9 @@ pub struct MarketHistory {
     pub suspended_instruments: BTreeSet<InstrumentId>,
     #[serde(skip)]
     pub superseded_terms: BTreeMap<InstrumentId, Vec<SupersededTerms>>,
+    /// Each earlier time zone, with the ledger time of the update that replaced it.
+    #[serde(skip)]
+    pub superseded_time_zones: Vec<(TimeZone, u64)>,
     /// The settlement date at which an update listed each instrument.
     #[serde(skip)]
     pub listing_dates: BTreeMap<InstrumentId, Date>,
@@ -295,7 +298,10 @@ impl MarketSpec {
             }
             &MarketChange::SetCoverPrices { are_shown } => self.history.are_cover_prices_shown = are_shown,
             MarketChange::RequireUnchangedCoupons => {}
-            MarketChange::SetTimeZone(time_zone) => self.calendar.time_zone = time_zone.clone(),
+            MarketChange::SetTimeZone(time_zone) => {
+                let previous = std::mem::replace(&mut self.calendar.time_zone, time_zone.clone());
+                self.history.superseded_time_zones.push((previous, ledger_time_ms));
+            }
             &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
                 if holiday <= self.settlement_date =>
             {

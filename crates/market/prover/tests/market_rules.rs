@@ -150,6 +150,19 @@ fn take_the_trade_date_in_the_time_zone_of_the_market() {
 }
 
 #[test]
+fn keep_the_date_of_a_block_when_the_time_zone_changes() {
+    // 2027-01-15T02:00:00Z.
+    let (mut market, unix_ms) = (create_market(), 1_799_978_400_000);
+    for (ledger_time_ms, name) in [(100, "America/New_York"), (200, "Asia/Tokyo")] {
+        let update = create_update(MarketChange::SetTimeZone(parse_text(name)));
+        market = market.apply_update(&CommittedUpdate { ledger_time_ms, update });
+    }
+    let dates =
+        [100, 101, 200, 201].map(|ledger_time_ms| market.get_block_date(unix_ms, ledger_time_ms).to_string());
+    assert_eq!(dates, ["2027-01-15", "2027-01-14", "2027-01-14", "2027-01-15"]);
+}
+
+#[test]
 fn accept_only_later_publications_of_the_appointed_publisher() {
     let sign_value = |market: &Market, signer, code, value| {
         let changes = ReferenceData {

@@ -41,6 +41,8 @@ struct Copier<'a> {
     source: &'a Path,
     destination: PathBuf,
     excluded_paths: Vec<PathBuf>,
+    /// Canonical, since a link can give a key file any other path.
+    key_paths: Vec<PathBuf>,
     files: Vec<BackupFile>,
 }
 
@@ -51,6 +53,7 @@ impl Copier<'_> {
         !is_temporary
             && !path.ends_with("lost+found")
             && !self.excluded_paths.iter().any(|excluded| excluded == path)
+            && !fs::canonicalize(path).is_ok_and(|target| self.key_paths.contains(&target))
     }
 
     fn copy_file(&mut self, path: &Path, content: impl Read) -> Result<()> {
@@ -168,12 +171,11 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
 
     let tables_directory = source.join(TABLES_PATH);
     let key_paths = list_key_files(config)?.into_iter().filter_map(|(_, path)| fs::canonicalize(path).ok());
-    let excluded_paths =
-        list_excluded_paths(config.role).iter().map(|path| source.join(path)).chain(key_paths);
     let mut copier = Copier {
         source: &source,
         destination: staging.path().join(DATA_DIRECTORY),
-        excluded_paths: excluded_paths.collect(),
+        excluded_paths: list_excluded_paths(config.role).iter().map(|path| source.join(path)).collect(),
+        key_paths: key_paths.collect(),
         files: Vec::new(),
     };
     if tables_directory.is_dir() {

@@ -162,3 +162,19 @@ fn start_no_node_on_an_interrupted_restore_and_let_it_be_repeated() {
     config.lock_data_directory().unwrap();
     assert_eq!(open_log(&config.data_directory).1, [7]);
 }
+
+#[test]
+fn copy_no_key_file_through_a_link() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = create_config(directory.path());
+    let key_directory = directory.path().join("secrets");
+    std::fs::create_dir(&key_directory).unwrap();
+    std::fs::rename(&config.key_file, key_directory.join("node.key")).unwrap();
+    symlink(key_directory.join("node.key"), &config.key_file).unwrap();
+    symlink(&key_directory, config.data_directory.join("keys")).unwrap();
+    config.key_file = config.data_directory.join("keys/node.key");
+    open_log(&config.data_directory);
+    let manifest = create_backup(&config, &directory.path().join("backup")).unwrap();
+    let paths = Vec::from_iter(manifest.files.iter().map(|file| file.path.as_path()));
+    assert_eq!(paths, [Path::new("log/0000000000.segment")]);
+}

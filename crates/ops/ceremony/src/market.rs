@@ -14,7 +14,7 @@ use vireo_market::{
     Address, Asset, Calendar, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, ReferenceData,
     TimeZone,
 };
-use vireo_runtime::{FormatVersion, read_toml, write_secret_json, write_secret_toml};
+use vireo_runtime::{FormatVersion, read_json, read_toml, write_secret_json, write_secret_toml};
 
 /// The name of the price publisher's file in `keys/`.
 pub const PRICE_PUBLISHER_KEY_NAME: &str = "price-publisher";
@@ -88,6 +88,8 @@ impl MarketPlan {
 }
 
 /// Writes the market file, with its members in the order of their ids.
+///
+/// Refuses to replace another market, since every later update applies to the first one.
 pub fn write_market(
     descriptors: &NodeDescriptors,
     instruments: Vec<Instrument>,
@@ -116,7 +118,13 @@ pub fn write_market(
         history: Default::default(),
     })?;
     market.instruments.iter().try_for_each(|instrument| market.check_unique_pair(&instrument.id))?;
-    write_secret_json::<MarketSpec>(descriptors.layout.get_market_file(), &market)?;
+    let path = descriptors.layout.get_market_file();
+    if path.exists() && *read_json::<Market>(&path)? != *market {
+        let reason = "the plan, the members and the instruments give another market; remove it only if no node has run \
+                      on it, and otherwise use `vireo change propose`";
+        return Err(CeremonyError::from_content(&path, reason).into());
+    }
+    write_secret_json::<MarketSpec>(path, &market)?;
     Ok(market)
 }
 
