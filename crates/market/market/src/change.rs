@@ -202,13 +202,17 @@ pub enum UpdateError {
     #[error("the update does not name the issuer of the new asset {0}; propose it again")]
     UnnamedIssuer(Asset),
     #[error(
-        "bond {id} is ex-dividend and the holders of its coupon of {coupon_date} are recorded; the update would alter that coupon or price trades with it again, so propose it once the settlement_date is {coupon_date} or later"
+        "bond {id} is ex-dividend, so sellers keep its coupon of {coupon_date}; the update would alter that coupon or price trades with it again, so propose it once the settlement_date is {coupon_date} or later"
     )]
     AltersRecordedCoupon { id: InstrumentId, coupon_date: Date },
     #[error(
         "the holders of the coupon of {coupon_date} of bond {id} are recorded, so the bond must mature or start its next period on that date; to move later coupon dates, set issue_date to {coupon_date} and state first_coupon_date"
     )]
     MovesRecordedCoupon { id: InstrumentId, coupon_date: Date },
+    #[error(
+        "bond {0} has matured and may be partly redeemed, so its maturity_date cannot move past the settlement_date; list the right terms under another instrument_id"
+    )]
+    ExtendsMaturedBond(InstrumentId),
     #[error(
         "instrument {id} has the currencies of {listed_id}, and a trade on the ledger names only its currencies"
     )]

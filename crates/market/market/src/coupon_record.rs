@@ -29,7 +29,9 @@ pub struct CouponVersions<'a> {
     pub record: CouponRecord<'a>,
     /// The coupon under each version of the bond's terms. The first is the recorded one.
     pub versions: Vec<Coupon<'a>>,
-    /// One for each date in `versions`. An announcement or a payment under any of them counts for all.
+    /// One for each date in `versions`. An announcement under any of them covers this coupon.
+    pub announcement_names: BTreeSet<Distribution>,
+    /// Those that name no other recorded coupon. A payment under any of them counts for all.
     pub names: BTreeSet<Distribution>,
 }
 
@@ -41,7 +43,9 @@ impl Coupon<'_> {
 
     /// Returns whether the seller keeps this coupon in a trade for `settlement_date`.
     pub fn is_detached(&self, settlement_date: Date) -> bool {
-        settlement_date >= self.date || self.terms.is_ex_dividend(settlement_date.0, self.date.0)
+        settlement_date >= self.date
+            || (settlement_date > self.start_date
+                && self.terms.is_ex_dividend(settlement_date.0, self.date.0))
     }
 
     fn get_midpoint(&self) -> Date {
@@ -52,7 +56,9 @@ impl Coupon<'_> {
     fn is_version_of(&self, other: &Self) -> bool {
         let has_midpoint =
             |outer: &Self, inner: &Self| (outer.start_date..outer.date).contains(&inner.get_midpoint());
-        self.terms.coupon_frequency == other.terms.coupon_frequency
+        let is_date_close =
+            4 * self.date.count_days_until(other.date).abs() < self.start_date.count_days_until(self.date);
+        (self.terms.coupon_frequency == other.terms.coupon_frequency || is_date_close)
             && has_midpoint(self, other)
             && has_midpoint(other, self)
     }
@@ -176,30 +182,48 @@ impl Market {
             let midpoint = record.coupon.get_midpoint();
             let others =
                 (self.list_bond_versions(id).filter_map(|(terms, ..)| terms.list_coupons(midpoint).next()))
-                    .filter(|other| other.is_version_of(&record.coupon))
-                    .filter(|other| other.date == record.coupon.date || !is_recorded(other.date));
+                    .filter(|other| other.is_version_of(&record.coupon));
             let versions = Vec::from_iter([record.coupon].into_iter().chain(others));
             let create_name =
                 |coupon: &Coupon| Distribution { instrument: id.clone(), coupon_date: Some(coupon.date) };
-            let names = BTreeSet::from_iter(versions.iter().map(create_name));
-            names.contains(distribution).then_some(CouponVersions { record, versions, names })
+            let announcement_names = versions.iter().map(create_name).collect();
+            let own_versions =
+                versions.iter().filter(|other| other.date == record.coupon.date || !is_recorded(other.date));
+            let names = BTreeSet::from_iter(own_versions.map(create_name));
+            names.contains(distribution).then_some(CouponVersions {
+                record,
+                versions,
+                announcement_names,
+                names,
+            })
         })
     }
 
-    /// Fails if `next` prices a bond in conflict with a coupon that this market has detached.
+    /// Fails if `next` prices a bond in conflict with a coupon that this market has detached, or with its maturity.
     pub(crate) fn check_coupons_unchanged(&self, next: &Self) -> Result<(), UpdateError> {
-        for (_, instrument) in self.instruments.iter().zip(&next.instruments).filter(|(old, new)| old != new)
-        {
-            if let Some(terms) = instrument.get_bond_terms()
-                && let Some(CouponRecord { coupon, .. }) = self.list_detached_coupons(&instrument.id).pop()
-                && !coupon.is_continued_by(terms, next.settlement_date)
+        let date = next.settlement_date;
+        for (old, new) in self.instruments.iter().zip(&next.instruments).filter(|(old, new)| old != new) {
+            let Some((old_terms, terms)) = old.get_bond_terms().zip(new.get_bond_terms()) else { continue };
+            let id = new.id.clone();
+            if let Some(CouponRecord { coupon, .. }) = self.list_detached_coupons(&id).pop()
+                && !coupon.is_continued_by(terms, date)
             {
-                let (id, coupon_date) = (instrument.id.clone(), coupon.date);
-                return Err(if next.settlement_date < coupon_date {
+                let coupon_date = coupon.date;
+                return Err(if date < coupon_date {
                     UpdateError::AltersRecordedCoupon { id, coupon_date }
                 } else {
                     UpdateError::MovesRecordedCoupon { id, coupon_date }
                 });
+            }
+            // A coupon that was detached at the listing has no record, but trades have been priced without it.
+            if let Some(coupon) = old_terms.list_coupons(date).next()
+                && coupon.is_detached(self.settlement_date)
+                && terms.list_coupons(date).next().is_some_and(|next| !next.is_detached(date))
+            {
+                return Err(UpdateError::AltersRecordedCoupon { id, coupon_date: coupon.date });
+            }
+            if old_terms.maturity_date <= self.settlement_date && terms.maturity_date > date {
+                return Err(UpdateError::ExtendsMaturedBond(id));
             }
         }
         Ok(())

@@ -258,6 +258,34 @@ fn start_the_next_period_on_the_date_of_a_recorded_coupon() {
 }
 
 #[test]
+fn refuse_to_extend_a_bond_that_has_matured() {
+    let mut market = create_market();
+    market = apply_change(
+        &market,
+        create_correction(&market, |bond| bond.maturity_date = parse_text("2027-02-15")),
+    );
+    let extension = create_correction(&market, |bond| bond.maturity_date = parse_text("2028-02-15"));
+    assert_eq!(market.check_update(&create_update(extension.clone())), Ok(()));
+    market = apply_change(&market, create_roll("2027-02-15"));
+    check_conflict(&market, extension, &UpdateError::ExtendsMaturedBond(parse_text(BOND_ID)));
+}
+
+#[test]
+fn refuse_to_attach_a_coupon_that_was_detached_at_the_listing() {
+    let market = apply_change(&create_market(), create_roll("2027-02-10"));
+    let previous = create_bond("A", |bond| bond.ex_dividend_days = 3);
+    let market = apply_change(&market, create_listing(previous.clone()));
+    let create_change =
+        |instrument| MarketChange::CorrectInstrument { previous: previous.clone(), instrument };
+    let expected =
+        UpdateError::AltersRecordedCoupon { id: parse_text("A"), coupon_date: parse_text("2027-02-15") };
+    check_conflict(&market, create_change(create_bond("A", |bond| bond.ex_dividend_days = 2)), &expected);
+    let corrected =
+        create_bond("A", |bond| (bond.ex_dividend_days, bond.coupon_percent) = (3, parse_text("6")));
+    assert_eq!(market.check_update(&create_update(create_change(corrected))), Ok(()));
+}
+
+#[test]
 fn correct_the_dates_of_a_bond_that_was_listed_after_its_last_coupon() {
     let previous = create_bond("A", |_| {});
     let market = apply_change(&create_market(), create_roll("2027-02-15"));

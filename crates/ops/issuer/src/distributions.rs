@@ -62,6 +62,12 @@ impl Admission<'_> {
         self.signer.market.find_recorded_coupon(&self.signer.configuration, distribution)
     }
 
+    /// Returns `None` if the coupon is not announced.
+    fn find_paid_totals(&self, recorded: &CouponVersions) -> Option<PaidTotals> {
+        self.book.find_distribution(&recorded.announcement_names)?;
+        Some(self.book.find_distribution(&recorded.names).unwrap_or_default())
+    }
+
     /// Returns the announcement of `distribution`. A redemption also announces the last coupon, if it has holders.
     pub fn create_announcements(
         &self,
@@ -123,8 +129,7 @@ impl Admission<'_> {
         if recorded.names.iter().any(|name| self.is_deposit_known(&derive_tag(name))) {
             return None;
         }
-        let (record_time_ms, coupon) =
-            select_basis(&recorded, &self.book.find_distribution(&recorded.names)?);
+        let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
         // In an ex-dividend period the holders are recorded before the coupon is due.
         if coupon.date > signer.market.settlement_date {
             return None;
@@ -161,14 +166,13 @@ impl Admission<'_> {
                 let distribution =
                     Distribution { instrument: id.clone(), coupon_date: Some(record.coupon.date) };
                 let recorded = self.find_recorded_coupon(&distribution)?;
-                let (record_time_ms, coupon) =
-                    select_basis(&recorded, &self.book.find_distribution(&recorded.names)?);
+                let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
                 let tag = signer
                     .keys
                     .viewing_key
                     .0
                     .derive_digest("vireo/refund-coupon-tag", &(&distribution, withdrawal.nullifier));
-                let is_due = self.book.are_refunds_announced(&recorded.names)
+                let is_due = self.book.are_refunds_announced(&recorded.announcement_names)
                     && pending_times_ms.contains(&record_time_ms)
                     && coupon.date <= signer.market.settlement_date;
                 let face = withdrawal.amount.filter(|_| is_due && !self.is_deposit_known(&tag))?;
@@ -237,7 +241,7 @@ impl Admission<'_> {
         let create_status = |announced: &Distribution| {
             let (coupon_date, paid, unpaid_face);
             if let Some(recorded) = self.find_recorded_coupon(announced) {
-                paid = self.book.find_distribution(&recorded.names)?;
+                paid = self.find_paid_totals(&recorded)?;
                 let (record_time_ms, coupon) = select_basis(&recorded, &paid);
                 let face = self.compute_recorded_face(&bond.asset, record_time_ms);
                 (coupon_date, unpaid_face) =
@@ -257,6 +261,17 @@ impl Admission<'_> {
         };
         let announcements =
             self.book.list_announcements().iter().filter(|distribution| distribution.instrument == *id);
-        Ok(announcements.filter_map(create_status).collect())
+        // An announcement also covers a coupon that a correction has split from its period.
+        let records = self.signer.market.list_recorded_coupons(&self.signer.configuration, id);
+        let recorded_names =
+            Vec::from_iter(records.iter().map(|record| Distribution {
+                instrument: id.clone(),
+                coupon_date: Some(record.coupon.date),
+            }));
+        let mut statuses = Vec::from_iter(announcements.chain(&recorded_names).filter_map(create_status));
+        statuses.sort_by_key(|status| {
+            (status.distribution.coupon_date.is_none(), status.distribution.coupon_date)
+        });
+        Ok(statuses)
     }
 }

@@ -78,7 +78,7 @@ fn index_recorded_coupons(
 fn is_payable(context: &Context, announcements: &BTreeSet<Distribution>, coupon: &Distribution) -> bool {
     coupon.coupon_date <= Some(context.market.settlement_date)
         && (context.market.find_recorded_coupon(&context.configuration, coupon))
-            .is_some_and(|recorded| !recorded.names.is_disjoint(announcements))
+            .is_some_and(|recorded| !recorded.announcement_names.is_disjoint(announcements))
 }
 
 /// No call needs a request id, since a reply states what it answers.

@@ -8,7 +8,8 @@ use vireo_issuer::api::{
     CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MovementFilter,
 };
 use vireo_market::{
-    BondInstrument, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS, RollSchedule,
+    BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS,
+    RollSchedule,
 };
 use vireo_protocol::{
     ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission, wire::Envelope,
@@ -672,6 +673,71 @@ fn pay_a_coupon_once_under_whichever_of_its_dates_is_announced() {
         let faces = if is_recorded { [10, 10] } else { [11, 9] };
         check_dealer_cash(&mut fixture, faces.map(|face| face * COUPON_PER_MILLION));
     }
+}
+
+/// Lets the bond mature one week after [`COUPON_DATE`], with a short last period.
+fn add_short_last_period(bond: &mut BondInstrument) {
+    (bond.issue_date, bond.maturity_date) = ("2026-02-15".parse().unwrap(), "2027-02-22".parse().unwrap());
+    (bond.first_coupon_date, bond.penultimate_coupon_date) = ("2026-08-15".parse().ok(), None);
+}
+
+/// Returns the coupon of the short last period on `million_count` millions.
+fn compute_last_coupon(million_count: u64) -> u64 {
+    (million_count * COUPON_PER_MILLION * 7 + 90) / 181
+}
+
+#[test]
+fn pay_both_parts_of_an_announced_period_to_a_holder_that_claims_late() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| {
+        (bond.maturity_date, bond.penultimate_coupon_date) =
+            ("2027-02-22".parse().unwrap(), "2026-08-15".parse().ok());
+    });
+    announce_dated_coupon(&mut fixture, "2027-02-22");
+    correct_bond(&mut fixture, add_short_last_period);
+    fixture.simulation.crash_node(get_gateway(DEALERS[1]));
+    for date in [COUPON_DATE, "2027-02-22"] {
+        roll_date(&mut fixture, date);
+        fixture.run_for(15_000);
+    }
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    fixture.run_for(15_000);
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION + compute_last_coupon(10); 2]);
+    let reply = call_issuer(&mut fixture, IssuerCall::ListDistributions(BOND_ID.parse().unwrap()));
+    let Ok(IssuerReply::Distributions(statuses)) = reply else { panic!("expected distributions") };
+    let rows = statuses.iter().map(|status| (status.distribution.coupon_date, status.payment_count));
+    assert_eq!(Vec::from_iter(rows), [COUPON_DATE, "2027-02-22"].map(|date| (date.parse().ok(), 2)));
+}
+
+#[test]
+fn record_no_coupon_before_its_period_has_started() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| {
+        add_short_last_period(bond);
+        bond.ex_dividend_days = 7;
+    });
+    roll_date(&mut fixture, "2027-02-12");
+    transfer_million(&mut fixture, "priced-with-the-last-coupon");
+    roll_date(&mut fixture, "2027-02-22");
+    announce_dated_coupon(&mut fixture, "2027-02-22");
+
+    check_dealer_cash(&mut fixture, [11, 9].map(compute_last_coupon));
+}
+
+#[test]
+fn pay_an_announced_coupon_whose_date_and_frequency_are_corrected() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| bond.issue_date = "2026-12-01".parse().unwrap());
+    announce_coupon(&mut fixture);
+    correct_bond(&mut fixture, |bond| {
+        (bond.coupon_frequency, bond.maturity_date) =
+            (CouponFrequency::Quarterly, "2034-08-16".parse().unwrap());
+    });
+    roll_date(&mut fixture, "2027-02-16");
+
+    // The coupon is for 77 of the quarter's 92 days.
+    check_dealer_cash(&mut fixture, [(5 * COUPON_PER_MILLION * 77 + 46) / 92; 2]);
 }
 
 #[test]
