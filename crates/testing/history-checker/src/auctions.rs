@@ -1,9 +1,9 @@
 //! Checks each trade against its order's terms, its rival quotes, and what its dealer was told.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::RangeInclusive};
 
 use vireo_gateway::api::QuoteState;
-use vireo_protocol::{Header, Nullifier, Side, TradeEffects, TradeReference};
+use vireo_protocol::{Header, Nullifier, Side, TradeEffects, TradeReference, VenueId};
 use vireo_prover::LineAmounts;
 
 use crate::{
@@ -29,14 +29,6 @@ impl ObservedTrade<'_> {
     fn compute_improvement(&self, line_index: usize, price: u64, other_price: u64) -> i128 {
         let difference = i128::from(price) - i128::from(other_price);
         if self.effects.lines[line_index].assets.side == Side::Buy { -difference } else { difference }
-    }
-
-    fn is_within_limits(&self, prices: impl Iterator<Item = u64>) -> bool {
-        self.sent.lines.iter().zip(prices).enumerate().all(|(index, (line, price))| {
-            line.limit_price
-                .or(line.collar_limit)
-                .is_none_or(|limit| self.compute_improvement(index, price, limit) >= 0)
-        })
     }
 
     /// Returns whether `prices` would have cost the client less, by more than the rounding of each line's cash.
@@ -89,7 +81,7 @@ impl<'a> AuctionAudit<'a> {
     fn check_terms(&self, trade: &ObservedTrade) {
         let (context, sent) = (self.context, trade.sent);
         let TradeReference { nullifier, dealer, .. } = trade.effects.reference;
-        let is_within_limits = trade.is_within_limits(trade.amounts.iter().map(|line| line.price));
+        let is_within_limits = sent.is_within_limits(trade.amounts.iter().map(|line| line.price));
         require!(context, P12, is_within_limits, "order {nullifier:.16} traded outside its limit or collar");
         let is_named = sent.dealers.is_empty() || sent.dealers.contains(&compute_fingerprint(&dealer));
         require!(context, P12, is_named, "order {nullifier:.16} traded with a dealer that it did not name");
@@ -106,10 +98,14 @@ impl<'a> AuctionAudit<'a> {
     }
 
     fn check_quotes(&mut self, trade: &ObservedTrade) {
-        let TradeReference { nullifier, dealer, .. } = trade.effects.reference;
+        let TradeReference { nullifier, dealer, venue, .. } = trade.effects.reference;
         let winner = compute_fingerprint(&dealer);
-        let (winning, rivals): (Vec<_>, Vec<_>) =
-            trade.order.quotes.iter().partition(|quote| quote.dealer == winner);
+        let (winning, rivals): (Vec<_>, Vec<_>) = trade
+            .order
+            .quotes
+            .iter()
+            .filter(|quote| !quote.is_decline())
+            .partition(|quote| quote.dealer == winner);
         // The ledger does not name the attempt that traded, so it can be any in which the winner's quote stayed open.
         let requests: Vec<_> =
             winning.iter().filter(|quote| quote.end_state.is_none()).map(|quote| quote.request).collect();
@@ -121,10 +117,15 @@ impl<'a> AuctionAudit<'a> {
         );
         let is_better = |quote: &ObservedQuote| {
             quote.prices.len() == trade.amounts.len()
-                && trade.is_within_limits(quote.prices.iter().copied())
+                && trade.sent.is_within_limits(quote.prices.iter().copied())
                 && trade.is_worse_than(&quote.prices)
         };
-        let timely: Vec<_> = rivals.iter().filter(|quote| self.is_timely(trade, quote)).collect();
+        let [start_ms, end_ms] = [trade.sent.sent_us, trade.order.auction_end_us.unwrap_or(u64::MAX)]
+            .map(|time_us| self.observations.compute_unix_ms(time_us));
+        let timely: Vec<_> = rivals
+            .iter()
+            .filter(|quote| self.is_timely(nullifier, trade.sent, venue, &(start_ms..=end_ms), quote))
+            .collect();
         self.timely_rival_count += timely.len();
         let has_better_quote =
             |request: &Fingerprint| timely.iter().any(|quote| quote.request == *request && is_better(quote));
@@ -136,19 +137,21 @@ impl<'a> AuctionAudit<'a> {
 
     /// Returns whether the history shows that `quote` could reach the auction, and that its notes were not refused.
     ///
-    /// An auction opens after its order is sent, so such a quote had at least half of the quote timeout to arrive.
-    fn is_timely(&self, trade: &ObservedTrade, quote: &ObservedQuote) -> bool {
-        let (reference, start_us) = (&trade.effects.reference, trade.sent.sent_us);
-        let (start_ms, timeout_ms) =
-            (self.observations.compute_unix_ms(start_us), self.context.market.quote_timeout_ms);
-        quote.sent_us.is_some_and(|sent_us| sent_us.saturating_sub(start_us) / 1000 < timeout_ms / 2)
-            && quote.end_state != Some(QuoteState::Late)
-            && !self.refused_matches.contains(&(reference.nullifier, quote.dealer))
-            && !self.observations.can_lose_quote(
-                quote.dealer,
-                reference.venue,
-                &(start_ms..=start_ms.saturating_add(timeout_ms)),
-            )
+    /// A quote that is reported as lost took part in its auction. Any other must be sent within half of the quote
+    /// timeout of its order, which leaves it the other half to arrive.
+    pub fn is_timely(
+        &self,
+        nullifier: Nullifier,
+        sent: &SentOrder,
+        venue: VenueId,
+        open_ms: &RangeInclusive<u64>,
+        quote: &ObservedQuote,
+    ) -> bool {
+        let timeout_ms = self.context.market.quote_timeout_ms;
+        let is_early = |sent_us: u64| sent_us.saturating_sub(sent.sent_us) / 1000 < timeout_ms / 2;
+        quote.end_state.map_or(quote.sent_us.is_some_and(is_early), |state| state == QuoteState::Lost)
+            && !self.refused_matches.contains(&(nullifier, quote.dealer))
+            && !self.observations.can_lose_quote(quote.dealer, venue, open_ms, timeout_ms)
     }
 
     pub fn finish(self) {
@@ -162,7 +165,7 @@ impl<'a> AuctionAudit<'a> {
             findings.add_remark(Promise::P12, remark);
         }
         if self.context.market.get_sequence() > 0 {
-            let remark = "the market has changed, so its collars and currency values are not checked";
+            let remark = "the market has changed, so its collars, currency values, unasked dealers and causes of failures are not checked";
             findings.add_remark(Promise::P12, remark.to_owned());
         }
         let quotes = self.observations.orders.values().flat_map(|order| &order.quotes);

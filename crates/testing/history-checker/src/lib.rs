@@ -10,6 +10,7 @@ mod auctions;
 mod audit;
 mod block;
 mod clocks;
+mod failures;
 mod logs;
 mod model;
 mod observations;

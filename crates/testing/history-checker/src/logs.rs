@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -103,7 +104,7 @@ struct NodeLogs {
 }
 
 impl NodeLogs {
-    /// A damaged log counts up to the damage, since the promises tolerate the loss of disks.
+    /// A damaged log is a violation, and counts up to the damage. Files can be missing after a wipe or pruning.
     fn read(context: Context, layout: &Layout, node_index: usize) -> Self {
         let (mut logs, name) = (Self::default(), get_settlement_node_name(node_index));
         let directory = layout.get_data_directory(&name);
@@ -113,8 +114,14 @@ impl NodeLogs {
             (Promise::P9, logs.scan_submissions(context, &directory.join(PENDING_DIRECTORY))),
         ];
         for (promise, result) in results {
-            if let Err(error) = result {
+            let Err(error) = result else { continue };
+            let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+            let is_missing = io_errors.any(|cause| cause.kind() == io::ErrorKind::NotFound);
+            let message = format_args!("a log of {name} is damaged: {error:#}");
+            if is_missing {
                 context.findings.add_remark(promise, format!("a log of {name} is incomplete: {error:#}"));
+            } else {
+                context.findings.add_violation(promise, message);
             }
         }
         logs.certificates.par_iter().for_each(|certificate| {

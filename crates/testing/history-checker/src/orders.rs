@@ -12,6 +12,7 @@ use crate::{
     auctions::{AuctionAudit, ObservedTrade},
     block::PreparedBlock,
     clocks::compute_clock_tolerance_ms,
+    failures::check_order_outcomes,
     observations::{
         Observations, ObservedOrder, SentOrder, compute_acceptance, compute_fingerprint, get_final_outcome,
     },
@@ -229,6 +230,7 @@ impl<'a> OrderAudit<'a> {
         let failure_count = self.observations.orders.values().filter(|order| order.failure.is_some()).count();
         context.findings.add_count(Promise::P13, "final statuses of trades", report_count);
         context.findings.add_count(Promise::P13, "final failures", failure_count);
+        check_order_outcomes(context, self.observations, &self.auctions);
         self.auctions.finish();
         context.findings.add_count(Promise::P9, "lines recomputed in plaintext", self.priced_line_count);
         context.findings.add_count(

@@ -103,10 +103,6 @@ pub struct Plan {
     pub conditions: Conditions,
     /// In force during a [`FaultKind::LossyNetwork`].
     pub lossy_conditions: Conditions,
-    /// Whether a fault can keep a correct dealer's quote from a venue's correct members.
-    pub can_lose_quotes: bool,
-    /// Whether a fault beyond the bounds can halt the ledger for long enough that orders expire.
-    pub can_halt_ledger: bool,
 }
 
 /// Returns an independent generator for each `seed` and `purpose`.
@@ -137,7 +133,6 @@ impl Plan {
         plan.add_settlement_faults(rng);
         if rng.random_bool(0.08) {
             plan.add_fault(rng, FaultKind::Crash, list_nodes(), MAX_SHORT_FAULT_MS);
-            plan.can_lose_quotes = true;
         } else {
             (0..2).for_each(|venue| plan.add_venue_faults(rng, venue));
             if rng.random_bool(0.55) {
@@ -224,10 +219,6 @@ impl Plan {
                 nodes.shuffle(rng);
                 let node_count = *[1, 5, 6, 8, nodes.len()].choose(rng).expect("it is not empty");
                 self.add_fault(rng, kind, nodes[..node_count].to_vec(), MAX_LONG_FAULT_MS);
-                self.can_halt_ledger |= self
-                    .faults
-                    .last()
-                    .is_some_and(|fault| fault.period_ms.end - fault.period_ms.start >= MAX_SHORT_FAULT_MS);
             }
         }
     }
@@ -261,7 +252,6 @@ impl Plan {
     }
 
     fn add_disk_faults(&mut self, rng: &mut ChaCha8Rng) {
-        self.can_lose_quotes = true;
         for node in list_single_nodes() {
             let kind = if rng.random_bool(0.8) { FaultKind::Rollback } else { FaultKind::Wipe };
             if rng.random_bool(0.6) {
@@ -271,7 +261,6 @@ impl Plan {
     }
 
     fn add_network_faults(&mut self, rng: &mut ChaCha8Rng) {
-        self.can_lose_quotes = true;
         if rng.random_bool(0.7) {
             self.lossy_conditions = Conditions {
                 message_delay_ms: 1..=rng.random_range(3..60),

@@ -141,6 +141,7 @@ impl World {
     fn trade_under_faults(&mut self) -> Option<()> {
         let (plan, start_ms) = (self.plan.clone(), self.simulation.get_time_ms());
         self.application.start_trading(start_ms);
+        self.oracle.borrow_mut().trading_start_ms = start_ms;
         self.adversary.borrow_mut().start_trading(start_ms);
         let mut changes: Vec<_> = (plan.faults.iter().enumerate())
             .flat_map(|(index, fault)| {

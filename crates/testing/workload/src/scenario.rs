@@ -31,6 +31,9 @@ pub struct Scenario {
     pub quote_timeout_ms: u64,
     /// The number of claims that each venue's bond covers. By default it covers peak load.
     pub venue_bond_claims: Option<u64>,
+    /// Whether orders get the gateway's default lifetime instead of the longest one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub use_default_lifetime: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

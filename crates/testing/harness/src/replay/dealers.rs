@@ -2,7 +2,9 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use vireo_gateway::api::{EventKind, GatewayClient, MemberEvent, QuoteRequest, QuoteState, StreamItem};
+use vireo_gateway::api::{
+    ApiError, ErrorCode, EventKind, GatewayClient, MemberEvent, QuoteRequest, QuoteState, StreamItem,
+};
 use vireo_market::MemberId;
 use vireo_workload::Workload;
 
@@ -78,6 +80,20 @@ impl Dealers {
         let requested_us = self.history.get_time_us();
         let delay_us = quote.map_or(0, |quote| quote.get_delay_ms() * 1000);
         let prices: Option<Vec<u64>> = quote.map(|quote| quote.iter_prices().collect());
+        let mut answer = PendingAnswer {
+            history: &self.history,
+            record: Some(HistoryRecord::Quote {
+                requested_us,
+                sent_us: requested_us,
+                member: member.clone(),
+                client,
+                order_alias,
+                request_id,
+                order_id,
+                prices: prices.clone(),
+                result: Ok(QuoteState::Waiting),
+            }),
+        };
         if delay_us > 0 {
             tokio::time::sleep_until(self.history.get_instant(requested_us + delay_us).into()).await;
         }
@@ -89,17 +105,38 @@ impl Dealers {
             }
             None => gateway.decline_request(member.clone(), request_id).await,
         };
-        let record = HistoryRecord::Quote {
-            requested_us,
-            sent_us,
-            member,
-            client,
-            order_alias,
-            request_id,
-            order_id,
-            prices,
-            result,
-        };
+        answer.record_result(sent_us, result)
+    }
+}
+
+/// Records a request even if the replay ends before the dealer's call returns.
+struct PendingAnswer<'a> {
+    history: &'a HistoryWriter,
+    /// A [`HistoryRecord::Quote`], until it is written.
+    record: Option<HistoryRecord>,
+}
+
+impl PendingAnswer<'_> {
+    fn record_result(
+        &mut self,
+        call_us: u64,
+        call_result: Result<QuoteState, ApiError>,
+    ) -> anyhow::Result<()> {
+        let Some(mut record) = self.record.take() else { return Ok(()) };
+        if let HistoryRecord::Quote { sent_us, result, .. } = &mut record {
+            (*sent_us, *result) = (call_us, call_result);
+        }
         Ok(self.history.append_record(record).map(drop)?)
+    }
+}
+
+impl Drop for PendingAnswer<'_> {
+    fn drop(&mut self) {
+        if self.record.is_some() {
+            let error = ApiError::new(ErrorCode::Unavailable, "the replay ended before the call returned");
+            if let Err(error) = self.record_result(self.history.get_time_us(), Err(error)) {
+                tracing::warn!(%error, "cannot record an unanswered request");
+            }
+        }
     }
 }

@@ -22,7 +22,7 @@ use vireo_workload::FaultAction;
 
 pub(crate) use self::external_faults::EXTERNAL_FAULTS_FILE_NAME;
 pub(crate) use self::parse::{
-    Fingerprint, ReportedTrade, SentOrder, compute_acceptance, compute_deposit_fingerprint,
+    Fingerprint, ReportedTrade, SentLine, SentOrder, compute_acceptance, compute_deposit_fingerprint,
     compute_fingerprint, get_final_outcome,
 };
 use self::parse::{Observation, Progress, StatusObservation, get_account, read_chunks};
@@ -44,6 +44,11 @@ pub(crate) struct ObservedOrder {
     pub final_us: Option<u64>,
     /// The first final failure that the client was told.
     pub failure: Option<Failure>,
+    /// The client, and when it was first told another final failure than `failure`.
+    pub changed_failure: Option<Box<(PublicKey, u64)>>,
+    /// The time of the first event that shows a trade or a final failure.
+    pub auction_end_us: Option<u64>,
+    pub is_final: bool,
     progress: Progress,
 }
 
@@ -74,6 +79,11 @@ pub(crate) struct Observations {
     /// The trade digests of the claims that corrupt signers forged.
     pub false_claims: HashSet<Digest>,
     pub plaintext_sample: PlaintextSample,
+    /// Whether the history has its end record.
+    pub is_complete: bool,
+    last_status_us: u64,
+    /// Each gateway whose event stream lost events, with the time at which it reported that.
+    stream_resets: Vec<(String, u64)>,
 }
 
 enum OrderBinding {
@@ -94,7 +104,8 @@ struct HistoryReader<'a> {
     receipt_count: u64,
     ordered_status_count: u64,
     is_trading: bool,
-    is_complete: bool,
+    /// The orders whose latest submission has neither a status nor an error.
+    unanswered_orders: HashSet<Fingerprint>,
 }
 
 impl Observations {
@@ -115,7 +126,7 @@ impl Observations {
             receipt_count: 0,
             ordered_status_count: 0,
             is_trading: false,
-            is_complete: false,
+            unanswered_orders: HashSet::new(),
         };
         process_windows(
             windows,
@@ -137,7 +148,10 @@ impl Observations {
         let findings = context.findings;
         findings.add_count(Promise::P1, "receipts held by clients", reader.receipt_count);
         findings.add_count(Promise::P6, "order statuses", reader.ordered_status_count);
-        if !reader.is_complete {
+        if reader.observations.is_complete {
+            let count = reader.unanswered_orders.len();
+            require!(context, P13, count == 0, "the replay finished, but {count} orders have no answer");
+        } else {
             findings.add_remark(
                 Promise::P1,
                 "the history has no end record: the replay did not finish".to_owned(),
@@ -160,7 +174,10 @@ impl HistoryReader<'_> {
     fn add_observation(&mut self, time_us: u64, observation: Observation) {
         match observation {
             Observation::Order { order_key, order } => {
-                self.bindings.entry(order_key).or_insert_with(|| OrderBinding::Unbound(Box::new(order)));
+                let binding =
+                    self.bindings.entry(order_key).or_insert_with(|| OrderBinding::Unbound(Box::new(order)));
+                self.unanswered_orders
+                    .extend(matches!(binding, OrderBinding::Unbound(_)).then_some(order_key));
             }
             Observation::Status(status) => self.add_status(time_us, status),
             Observation::Quote { order_alias, order_key, quote } => {
@@ -190,8 +207,8 @@ impl HistoryReader<'_> {
 
     fn add_status(&mut self, time_us: u64, status: StatusObservation) {
         let StatusObservation { order_key, client, nullifier, progress, .. } = status;
-        // The reason of a failure is only on the gateway's disk.
-        let has_lost_reason = status.failure.is_some() && self.observations.has_gateway_data_loss();
+        self.unanswered_orders.remove(&order_key);
+        self.observations.last_status_us = time_us;
         let (context, order) = (self.context, self.observations.orders.entry(nullifier).or_default());
         match self.bindings.insert(order_key, OrderBinding::Bound(nullifier)) {
             Some(OrderBinding::Unbound(sent)) => order.sent = Some(*sent),
@@ -205,10 +222,10 @@ impl HistoryReader<'_> {
             }
             None => {}
         }
-        if let Some(failure) = status.failure {
-            let is_equal = *order.failure.get_or_insert(failure) == failure || has_lost_reason;
-            require!(context, P13, is_equal, "order {nullifier:.16} has two different final failures");
+        if status.failure.is_some_and(|failure| *order.failure.get_or_insert(failure) != failure) {
+            order.changed_failure.get_or_insert_with(|| Box::new((client, time_us)));
         }
+        order.is_final |= status.is_final;
         order.deadline_ms = order.deadline_ms.max(status.deadline_ms);
         // A reply is concurrent with the events that arrive while its call is open, so only events are ordered.
         if !status.is_reply {
@@ -220,6 +237,9 @@ impl HistoryReader<'_> {
                 "order {nullifier:.16} went back from {held:?} to {progress:?}"
             );
             order.progress = progress;
+            if status.failure.is_some() || progress > Progress::OffLedger {
+                order.auction_end_us.get_or_insert(time_us);
+            }
             self.ordered_status_count += 1;
         }
         if let Some((height, root)) = status.receipt {
@@ -294,7 +314,11 @@ impl HistoryReader<'_> {
             }
             HistoryRecord::FalseClaim { claim } => _ = observations.false_claims.insert(claim.trade_digest),
             HistoryRecord::TimeZero { .. } => self.is_trading = true,
-            HistoryRecord::End => self.is_complete = true,
+            HistoryRecord::OrderError { member, order_id, .. } => {
+                self.unanswered_orders.remove(&compute_fingerprint(&(&member, &order_id)));
+            }
+            HistoryRecord::StreamReset { gateway } => observations.stream_resets.push((gateway, time_us)),
+            HistoryRecord::End => observations.is_complete = true,
             _ => {}
         }
     }

@@ -1,12 +1,18 @@
 //! Which committees and gateways were unavailable in an interval of Unix time.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use anyhow::Result;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::MembersFile;
 use vireo_harness::network::Layout;
-use vireo_protocol::{VenueId, limits::DECISION_FAULT_BOUND};
+use vireo_protocol::{
+    VenueId,
+    limits::{DECISION_FAULT_BOUND, SETTLEMENT_FAULT_BOUND},
+};
 use vireo_runtime::read_secret_json;
 use vireo_workload::FaultAction;
 
@@ -15,11 +21,18 @@ use crate::Context;
 
 /// A fault ends when its nodes are started or reconnected. They count as unavailable for this much longer.
 const RECOVERY_MS: u64 = 5_000;
+/// How long a venue waits for a dealer's gateway beyond the quote timeout.
+const MAX_AUCTION_EXTENSION_MS: u64 = 3_000;
 
 impl Observations {
     /// Reads which accounts each faulty gateway hosts.
     pub fn add_gateway_accounts(&mut self, context: Context, layout: &Layout) -> Result<()> {
-        let names: BTreeSet<_> = self.faults.values().flat_map(|fault| &fault.nodes).collect();
+        let names: BTreeSet<_> = self
+            .faults
+            .values()
+            .flat_map(|fault| &fault.nodes)
+            .chain(self.stream_resets.iter().map(|(name, _)| name))
+            .collect();
         for name in names {
             let path = layout.get_node_directory(name).join("members.json");
             if path.exists() {
@@ -38,22 +51,68 @@ impl Observations {
     }
 
     /// Returns whether a fault in `interval_ms` could keep a quote of `dealer` from the correct members of `venue`.
+    ///
+    /// Slow nodes can do so only if `interval_ms` is long enough for the venue's whole wait.
     pub fn can_lose_quote(
         &self,
         dealer: Fingerprint,
         venue: VenueId,
         interval_ms: &RangeInclusive<u64>,
+        quote_timeout_ms: u64,
     ) -> bool {
         let gateway = self.faulty_gateways.get(&dealer);
-        let faults: Vec<_> = self.list_delaying_faults(interval_ms).collect();
+        let has_waited = interval_ms.end().saturating_sub(*interval_ms.start())
+            >= quote_timeout_ms + MAX_AUCTION_EXTENSION_MS;
+        let faults: Vec<_> = self
+            .list_delaying_faults(interval_ms)
+            .filter(|fault| has_waited || fault.action != FaultAction::Slow)
+            .collect();
         faults.iter().any(|fault| gateway.is_some_and(|name| fault.nodes.contains(name)))
             || exceeds_fault_bound(venue, &faults)
     }
 
-    /// Returns whether a gateway has been wiped or rolled back so far.
-    pub fn has_gateway_data_loss(&self) -> bool {
-        let faults = self.faults.values().filter(is_data_loss);
-        faults.flat_map(|fault| &fault.nodes).any(|name| name.starts_with("gateway-"))
+    /// Returns whether a fault in `interval_ms` could keep a request from the program of `dealer`.
+    pub fn can_lose_request(
+        &self,
+        context: Context,
+        dealer: Fingerprint,
+        interval_ms: &RangeInclusive<u64>,
+    ) -> bool {
+        let reset_ms = *interval_ms.start()..=interval_ms.end().saturating_add(RECOVERY_MS);
+        self.stream_resets.iter().any(|(name, time_us)| {
+            self.faulty_gateways.get(&dealer) == Some(name)
+                && reset_ms.contains(&self.compute_unix_ms(*time_us))
+        }) || (0..).zip(&context.configuration.venues).any(|(venue, _)| {
+            self.can_lose_quote(dealer, venue, interval_ms, context.market.quote_timeout_ms)
+        })
+    }
+
+    /// Returns whether faults in `interval_ms` affect the gateway of `client`, or a committee beyond its fault bound.
+    pub fn can_delay_order(&self, client: &PublicKey, interval_ms: &RangeInclusive<u64>) -> bool {
+        let nodes: BTreeSet<_> = self.list_faults(interval_ms).flat_map(|fault| &fault.nodes).collect();
+        let mut node_counts = BTreeMap::<_, usize>::new();
+        for (committee, _) in nodes.iter().filter_map(|name| name.rsplit_once('-')) {
+            *node_counts.entry(committee).or_default() += 1;
+        }
+        self.faulty_gateways.get(&compute_fingerprint(client)).is_some_and(|name| nodes.contains(name))
+            || node_counts.into_iter().any(|(committee, node_count)| match committee {
+                "settlement" => node_count > SETTLEMENT_FAULT_BOUND,
+                _ => !committee.starts_with("gateway") && node_count > DECISION_FAULT_BOUND,
+            })
+    }
+
+    /// Returns whether `time_us` is within [`RECOVERY_MS`] of the history's last order status.
+    pub fn is_near_end(&self, time_us: u64) -> bool {
+        self.last_status_us.saturating_sub(time_us) / 1000 <= RECOVERY_MS
+    }
+
+    /// Returns whether the gateway of `account` was wiped or rolled back before `time_us`.
+    pub fn has_gateway_data_loss(&self, account: &PublicKey, time_us: u64) -> bool {
+        let Some(name) = self.faulty_gateways.get(&compute_fingerprint(account)) else { return false };
+        self.faults
+            .values()
+            .filter(is_data_loss)
+            .any(|fault| fault.started_us <= time_us && fault.nodes.contains(name))
     }
 
     /// Returns whether the decision committee of `venue` exceeded its fault bound in `interval_ms`.
@@ -72,9 +131,12 @@ impl Observations {
     }
 
     fn list_delaying_faults(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
+        self.list_faults(interval_ms).filter(|fault| fault.action != FaultAction::ClockSkew)
+    }
+
+    fn list_faults(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
         self.faults.values().filter(move |fault| {
-            fault.action != FaultAction::ClockSkew
-                && self.compute_unix_ms(fault.started_us) <= *interval_ms.end()
+            self.compute_unix_ms(fault.started_us) <= *interval_ms.end()
                 && self.compute_unix_ms(fault.ended_us).saturating_add(RECOVERY_MS) >= *interval_ms.start()
         })
     }

@@ -14,7 +14,7 @@ use vireo_gateway::api::{
 };
 use vireo_harness::history::{HistoryEntry, HistoryRecord, ReceiptRecord};
 use vireo_market::{Asset, Currency, MemberId};
-use vireo_protocol::{Event, LineAssets, Mode, Nullifier, Party, TradeReference};
+use vireo_protocol::{Event, LineAssets, Mode, Nullifier, Party, Side, TradeReference};
 
 use super::ObservedQuote;
 use crate::{
@@ -75,6 +75,23 @@ pub(crate) struct SentOrder {
     pub settlement_date: Option<vireo_market::Date>,
 }
 
+impl SentLine {
+    pub fn get_limit(&self) -> Option<u64> {
+        self.limit_price.or(self.collar_limit)
+    }
+}
+
+impl SentOrder {
+    pub fn is_within_limits(&self, prices: impl Iterator<Item = u64>) -> bool {
+        self.lines.iter().zip(prices).all(|(line, price)| {
+            line.get_limit().zip(line.assets).is_none_or(|(limit, assets)| match assets.side {
+                Side::Buy => price <= limit,
+                Side::Sell => price >= limit,
+            })
+        })
+    }
+}
+
 /// The final status of a trade, as one party saw it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct ReportedTrade {
@@ -101,6 +118,7 @@ pub(crate) struct StatusObservation {
     pub client: PublicKey,
     pub nullifier: Nullifier,
     pub is_reply: bool,
+    pub is_final: bool,
     pub progress: Progress,
     /// The reason, if the status is a final failure.
     pub failure: Option<Failure>,
@@ -200,21 +218,15 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
             ))
         }
         HistoryRecord::Quote {
-            member,
-            client,
-            order_id,
-            order_alias,
-            request_id,
-            prices: Some(prices),
-            result,
-            ..
+            member, client, order_id, order_alias, request_id, prices, result, ..
         } => {
+            let state = result.ok().filter(|_| prices.is_some());
             let quote = ObservedQuote {
                 dealer: compute_fingerprint(&find_account(&member)?),
                 request: compute_fingerprint(&request_id),
-                prices: prices.into(),
-                sent_us: (result == Ok(QuoteState::Sent)).then_some(time_us),
-                end_state: result.ok().filter(|state| matches!(state, QuoteState::Lost | QuoteState::Late)),
+                prices: prices.unwrap_or_default().into(),
+                sent_us: (state == Some(QuoteState::Sent)).then_some(time_us),
+                end_state: state.filter(|state| matches!(state, QuoteState::Lost | QuoteState::Late)),
             };
             Observation::Quote {
                 order_alias,
@@ -366,6 +378,7 @@ fn reduce_status(
         client,
         nullifier,
         is_reply,
+        is_final: status.is_final(),
         progress,
         failure,
         deadline_ms: status.deadline_ledger_ms,

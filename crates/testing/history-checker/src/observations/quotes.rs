@@ -9,7 +9,7 @@ use super::Fingerprint;
 pub(crate) struct ObservedQuote {
     pub dealer: Fingerprint,
     pub request: Fingerprint,
-    /// Empty if the dealer's call never returned.
+    /// Empty if the dealer declined, or its call never returned.
     pub prices: Box<[u64]>,
     /// When the dealer's gateway replied that the quote is sent.
     pub sent_us: Option<u64>,
@@ -18,6 +18,10 @@ pub(crate) struct ObservedQuote {
 }
 
 impl ObservedQuote {
+    pub fn is_decline(&self) -> bool {
+        self.prices.is_empty() && self.end_state.is_none()
+    }
+
     /// Adds this observation to `quotes`. The reply to a call and an event about it arrive in either order.
     pub fn merge_into(self, quotes: &mut Vec<Self>) {
         match quotes.iter_mut().find(|quote| (quote.dealer, quote.request) == (self.dealer, self.request)) {

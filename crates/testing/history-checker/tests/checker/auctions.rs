@@ -61,6 +61,13 @@ fn catch_a_better_quote_only_if_it_was_in_time() {
 }
 
 #[test]
+fn catch_a_delayed_better_quote_that_was_reported_as_lost() {
+    let (mut output, nullifier) = create_output_with_better_quote(600);
+    end_quote(&mut output, "dealer-3", nullifier, QuoteState::Lost);
+    assert_violation(&output.check_files(), P12, "a better quote in time");
+}
+
+#[test]
 fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
     for (committee, count, verdict) in [
         ("decision-0", 3, Verdict::Holds),
@@ -68,7 +75,8 @@ fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
         ("decision-1", 7, Verdict::Violated),
         ("settlement", 5, Verdict::Violated),
     ] {
-        for action in [FaultAction::Pause, FaultAction::Slow] {
+        // The order trades before the venue's wait for a slow node could have ended.
+        for (action, verdict) in [(FaultAction::Pause, verdict), (FaultAction::Slow, Verdict::Violated)] {
             let (mut output, _) = create_output_with_better_quote(400);
             let nodes = (0..count).map(|index| format!("{committee}-{index}")).collect();
             output.insert_record(

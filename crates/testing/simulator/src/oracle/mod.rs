@@ -1,6 +1,7 @@
 //! Checks the promises against a model that knows every secret and shares no rule with the ledger.
 
 mod claims;
+mod exemptions;
 mod exposure;
 mod notes;
 mod operations;
@@ -66,6 +67,10 @@ pub struct Oracle {
     pub forged_trades: BTreeSet<Digest>,
     /// The trades of every certified batch that a decision node has sent, whether or not it arrived.
     certified_trades: BTreeSet<Digest>,
+    /// The time from which the plan and the workload count.
+    pub trading_start_ms: u64,
+    /// When the ledger accepted each order's trade, by order id.
+    acceptance_times_ms: BTreeMap<String, u64>,
 }
 
 impl Oracle {
@@ -86,6 +91,8 @@ impl Oracle {
             nodes_with_lost_disks: BTreeSet::new(),
             forged_trades: BTreeSet::new(),
             certified_trades: BTreeSet::new(),
+            trading_start_ms: 0,
+            acceptance_times_ms: BTreeMap::new(),
             plan,
             workload,
             recorder,
@@ -299,6 +306,10 @@ impl Oracle {
             }
             _ => return Ok(()),
         };
+        if matches!(counter, Counter::ProvenTrades | Counter::Claims) {
+            let order_id = self.notes.get_order_id(&reference.nullifier).to_owned();
+            self.acceptance_times_ms.insert(order_id, self.recorder.get_time_ms());
+        }
         self.recorder.increment_counter(counter);
         self.recorder.append_log(format_args!(
             "block {} at ledger_time_ms {}: {counter:?} {} (trade {:.8}, venue {}, {})",

@@ -55,21 +55,9 @@ impl Oracle {
         Ok(())
     }
 
-    /// Returns whether no fault of the plan can keep a quote out of the auction.
-    fn is_undisturbed(&self, planned: &PlannedOrder) -> bool {
-        planned.is_after_healing || !self.plan.can_lose_quotes
-    }
-
     /// Returns whether `dealer` is correct and certain to answer the request of `planned`.
     fn is_reliable(&self, dealer: &str, planned: &PlannedOrder) -> bool {
         dealer != LYING_DEALER && !self.workload.has_kill_switch(dealer, planned)
-    }
-
-    /// Returns whether `planned` has a short lifetime, or can lose its default one to a halt or its lease to a restart.
-    fn can_expire(&self, planned: &PlannedOrder) -> bool {
-        planned.order.lifetime_ms.is_some()
-            || (!planned.is_after_healing
-                && (self.plan.can_halt_ledger || self.has_gateway_restart(planned.client)))
     }
 
     pub(super) fn has_gateway_restart(&self, member: &str) -> bool {
@@ -83,8 +71,13 @@ impl Oracle {
         let is_tradable = planned.list_eligible_dealers().any(|dealer| self.is_reliable(dealer, planned));
         let is_stopped =
             planned.cancel_delay_ms.is_some() || self.workload.has_kill_switch(planned.client, planned);
-        let (is_disturbed, has_lying_dealer) =
-            (!self.is_undisturbed(planned), planned.get_prices(LYING_DEALER).is_some());
+        let has_lying_dealer = planned.get_prices(LYING_DEALER).is_some();
+        // A timeout needs one missing answer, and a tradable order must have lost every quote that could fill it.
+        let is_disturbed =
+            planned.order.dealers.iter().any(|dealer| self.can_lose_quote(dealer.as_str(), planned))
+                && planned
+                    .list_eligible_dealers()
+                    .all(|dealer| !self.is_reliable(dealer, planned) || self.can_lose_quote(dealer, planned));
         Ok(match failure {
             Failure::NoTrade if !is_tradable => Counter::UntradableOrders,
             Failure::QuoteTimeout
@@ -126,12 +119,13 @@ impl Oracle {
             && status.counterparty.as_ref().is_some_and(|counterparty| counterparty.as_str() == dealer);
         require!(P13, is_accurate, "the status of {order_id} differs from its order, quote or trade");
         self.check_trade_time(order_id, status.accepted.ledger_time_ms)?;
-        if self.is_undisturbed(planned) && !self.forged_trades.contains(&trade.reference.trade_digest) {
+        if !self.forged_trades.contains(&trade.reference.trade_digest) {
             self.recorder.increment_counter(Counter::BestQuoteChecks);
             let has_yen_line = planned.order.lines.iter().any(|line| line.instrument.as_str() == YEN_FX_ID);
             self.recorder.add_count(Counter::MultiCurrencyChecks, has_yen_line.into());
             let mut better_dealers = planned.list_eligible_dealers().take_while(|other| *other != dealer);
-            let better_dealer = better_dealers.find(|other| self.is_reliable(other, planned));
+            let better_dealer = better_dealers
+                .find(|other| self.is_reliable(other, planned) && !self.can_lose_quote(other, planned));
             require!(P12, better_dealer.is_none(), "{dealer} won {order_id}, expected {better_dealer:?}");
         }
         Ok(Counter::SettledOrders)
@@ -171,7 +165,11 @@ impl Oracle {
             "{member} read {event_count} events at height {height}, expected at least {min_count}"
         );
         // The change of a false claim with an invalid memo opens only together with its refund.
-        if balances.unreadable_note_count > 0 && !self.forged_trades.is_empty() {
+        let has_forged_trade = self.notes.trades.values().map(|trade| &trade.reference).any(|reference| {
+            [reference.client, reference.dealer].contains(&get_key(member))
+                && self.forged_trades.contains(&reference.trade_digest)
+        });
+        if balances.unreadable_note_count > 0 && has_forged_trade {
             return Ok(());
         }
         let actual: Holdings = (balances.assets.iter())

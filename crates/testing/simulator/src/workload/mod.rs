@@ -30,7 +30,7 @@ const MIN_QUANTITY: u64 = 1 << 42;
 const BURST_COUNT: usize = 4;
 const ORDERS_PER_BURST: usize = 5;
 /// The time after healing at which the last burst arrives.
-const RECOVERY_MS: u64 = 3_000;
+pub const RECOVERY_MS: u64 = 3_000;
 
 pub struct PlannedKillSwitch {
     pub member: &'static str,

@@ -45,6 +45,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Generat
         response_window_ms: options.response_window_ms,
         quote_timeout_ms: options.quote_timeout_ms,
         venue_bond_claims: None,
+        use_default_lifetime: false,
         faults: Vec::new(),
         challenge_floods: Vec::new(),
         false_claims: Vec::new(),

@@ -275,7 +275,7 @@ impl GatewayTrader<'_> {
 
 /// The order's id is also its reference, by which a dealer's pricing engine finds its quote.
 ///
-/// A workload states no lifetimes and expects its orders to outlast any fault, so each asks for the longest.
+/// Without `use_default_lifetime`, each order asks for the longest lifetime, so that it outlasts any fault.
 pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
     let lines = order.lines.iter().map(|line| NewOrderLine {
         instrument: workload.get_instrument(line.instrument_index).id.clone(),
@@ -300,7 +300,7 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
         mode: order.mode,
         path_count: order.path_count,
         settlement_date: None,
-        lifetime_ms: Some(MAX_LIFETIME_MS),
+        lifetime_ms: (!workload.scenario.use_default_lifetime).then_some(MAX_LIFETIME_MS),
         received_unix_ms: None,
         currency_values: currency_values.collect(),
     }

@@ -1,0 +1,17 @@
+# `vireo check` excused unasked dealers, lost orders and damaged logs
+
+**Found by** an independent tester of replays, and an audit of the checker's exemptions.
+
+**Symptom.** A dealer that sold out of some bonds was left out of later auctions, and the check reported no violation.
+
+**Cause.** The checker compared only recorded quotes. It counted failures without reading their quotes, ignored unfinished orders,
+and made a damaged log a remark. Any slow node excused a better quote, and any gateway's lost disk a changed failure.
+
+**Fix.** Each of these is a violation, unless a fault reached that order ([the rules](../docs/promises.md#checking-a-run)). The replay
+also records a request whose answer is pending at its end, which would otherwise look unasked. The sold-out run of `47127f6` now has
+16 violations in 40 orders, and its control has none. The time of a check was not measured.
+
+**Not covered.** A run with a market change, a client whose opening balance may not cover its orders, and a better dealer whose match the
+ledger refused in that order.
+
+**Tests.** `history-checker::failures`, and `catch_a_delayed_better_quote_that_was_reported_as_lost`.
