@@ -63,6 +63,11 @@ pub(crate) enum LogRecord {
         lease_end_ms: u64,
     },
     InputsGranted(AttemptInputs),
+    /// The order was accepted without a deadline on ledger time.
+    DeadlineSet {
+        nullifier: Nullifier,
+        deadline_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -235,6 +240,9 @@ pub(crate) fn recover_state(
             LogRecord::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
             LogRecord::LeaseRenewed { nullifier, lease_end_ms } => {
                 orders.restore_lease(&nullifier, lease_end_ms)
+            }
+            LogRecord::DeadlineSet { nullifier, deadline_ms } => {
+                orders.restore_deadline(nullifier, deadline_ms)
             }
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::Restored => orders.refuse_open_orders(),

@@ -160,7 +160,7 @@ pub struct OrderStatus {
     pub nullifier: Nullifier,
     pub state: OrderState,
     /// No attempt is valid after it. `None` once the order has traded or has finally failed.
-    /// An event omits it until the order is synced.
+    /// An event omits it until the order is synced. An order that is accepted while no block arrives gets it later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ledger_ms: Option<u64>,
     /// The [`FailedOrder::tag`], in the event of a final failure.

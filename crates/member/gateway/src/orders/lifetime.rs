@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::Market;
 use vireo_protocol::{Header, Nullifier};
 
-use super::{Orders, time_budget::compute_default_lifetime_ms};
+use super::{Orders, Phase, time_budget::compute_default_lifetime_ms};
 use crate::{
     api::NewOrder,
-    context::Context,
+    context::{Context, SyncAction},
     storage::{LogRecord, StoredOrder},
 };
 
@@ -28,6 +28,9 @@ const RENEWAL_INTERVAL_MS: u64 = 1_000;
 const MIN_RENEWAL_AGE_MS: u64 = 2_000;
 /// No attempt starts unless it can outlive the quote timeout by this much.
 const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
+/// The deadline of an order that was accepted while no block arrived. The ledger was then either halted or running
+/// out of the gateway's reach, and only a later block tells which.
+const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
 
 pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
     market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
@@ -38,9 +41,13 @@ fn get_lease_duration_ms(market: &Market, order: &NewOrder) -> u64 {
     market.quote_timeout_ms + order.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
 }
 
+fn get_lifetime_ms(context: &Context, order: &NewOrder) -> u64 {
+    order.lifetime_ms.unwrap_or_else(|| compute_default_lifetime_ms(context))
+}
+
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lifetime {
-    /// On ledger time, and fixed at acceptance. No attempt is valid after it.
+    /// On ledger time, and fixed once it is not [`UNKNOWN_DEADLINE_MS`]. No attempt is valid after it.
     pub deadline_ms: u64,
     /// The same instant in Unix time, which also passes while the ledger is halted.
     pub wall_deadline_ms: u64,
@@ -60,7 +67,7 @@ pub(super) struct AttemptBounds {
 impl Lifetime {
     /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
     pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
-        let lifetime_ms = order.lifetime_ms.unwrap_or_else(|| compute_default_lifetime_ms(context));
+        let lifetime_ms = get_lifetime_ms(context, order);
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
         let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market, order)).saturating_sub(age_ms);
         // A front end's log is one more disk that may hold a finally failed order.
@@ -69,8 +76,9 @@ impl Lifetime {
         // The estimate assumes a halt when no block arrives, but the gateway may only be disconnected.
         let max_ledger_time_ms = (context.ledger.get_header())
             .map_or(0, |header| header.ledger_time_ms + wall_time_ms.saturating_sub(header.wall_time_ms));
+        let is_time_known = max_ledger_time_ms <= ledger_time_ms;
         let lifetime = Self {
-            deadline_ms: ledger_time_ms.max(max_ledger_time_ms) + remaining_ms,
+            deadline_ms: if is_time_known { ledger_time_ms + remaining_ms } else { UNKNOWN_DEADLINE_MS },
             wall_deadline_ms: wall_time_ms + remaining_ms,
             lease_end_ms: ledger_time_ms + lease_ms,
         };
@@ -78,6 +86,10 @@ impl Lifetime {
             lifetime,
             AttemptBounds { max_expiry_ms: lifetime.deadline_ms, stop_ms: context.now_ms + remaining_ms },
         )
+    }
+
+    pub(super) fn get_deadline_ms(&self) -> Option<u64> {
+        (self.deadline_ms != UNKNOWN_DEADLINE_MS).then_some(self.deadline_ms)
     }
 
     /// Marks an order that has failed while the ledger time was unknown. It needs no wall deadline any more.
@@ -114,13 +126,15 @@ impl AttemptBounds {
 
     /// Returns the end of a lease that starts now, which is never before [`Self::compute_expiry_ms`].
     pub fn compute_lease_end_ms(&self, context: &Context, order: &NewOrder) -> u64 {
-        self.max_expiry_ms
-            .min(context.estimate_ledger_time_ms() + get_lease_duration_ms(&context.market, order))
+        let remaining_ms = self.stop_ms.saturating_sub(context.now_ms);
+        let duration_ms = get_lease_duration_ms(&context.market, order).min(remaining_ms);
+        self.max_expiry_ms.min(context.estimate_ledger_time_ms() + duration_ms)
     }
 }
 
 impl Orders {
-    /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too.
+    /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too. Also
+    /// sets each unknown deadline, once a block from after the order's acceptance has arrived.
     pub(super) fn renew_leases(&mut self, context: &mut Context) {
         let ledger_time_ms = context.estimate_ledger_time_ms();
         if ledger_time_ms < self.next_renewal_ms {
@@ -130,6 +144,20 @@ impl Orders {
         for (&nullifier, order) in self.orders.iter_mut().filter(|(_, order)| order.stored.failure.is_none())
         {
             let StoredOrder { order: terms, lifetime, .. } = &mut order.stored;
+            if lifetime.get_deadline_ms().is_none()
+                && order.is_synced
+                && !matches!(order.phase, Phase::Restored)
+                && context.ledger.get_header().is_some_and(|header| {
+                    header.wall_time_ms + get_lifetime_ms(context, terms) >= lifetime.wall_deadline_ms
+                })
+            {
+                let remaining_ms = order.bounds.stop_ms.saturating_sub(context.now_ms);
+                let deadline_ms = lifetime.lease_end_ms.max(ledger_time_ms + remaining_ms);
+                order.bounds.max_expiry_ms = order.bounds.max_expiry_ms.min(deadline_ms);
+                (lifetime.deadline_ms, order.is_synced) = (deadline_ms, false);
+                context.log.append_change(LogRecord::DeadlineSet { nullifier, deadline_ms });
+                context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
+            }
             let lease_end_ms = order.bounds.compute_lease_end_ms(context, terms);
             let max_due_end_ms =
                 ledger_time_ms + get_lease_duration_ms(&context.market, terms) - MIN_RENEWAL_AGE_MS;
@@ -139,6 +167,11 @@ impl Orders {
                 context.log.request_sync();
             }
         }
+    }
+
+    /// Applies a [`LogRecord::DeadlineSet`].
+    pub fn restore_deadline(&mut self, nullifier: Nullifier, deadline_ms: u64) {
+        self.orders.entry(nullifier).and_modify(|order| order.stored.lifetime.deadline_ms = deadline_ms);
     }
 
     /// Applies a [`LogRecord::LeaseRenewed`].

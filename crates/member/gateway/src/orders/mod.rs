@@ -94,7 +94,7 @@ impl OpenOrder {
             order_id: self.stored.order.order_id.clone(),
             nullifier,
             state: self.state.clone(),
-            deadline_ledger_ms: Some(self.stored.lifetime.deadline_ms),
+            deadline_ledger_ms: self.stored.lifetime.get_deadline_ms(),
             failure_tag: None,
         }
     }
@@ -253,7 +253,9 @@ impl Orders {
         if self.start_height.is_none() {
             self.start_height = Some(header.height);
             // The leases are renewed at once, since the gateway may stop again before the next block.
-            for order in self.orders.values_mut().filter(|order| matches!(order.phase, Phase::Restored)) {
+            for order in self.orders.values_mut().filter(|order| {
+                matches!(order.phase, Phase::Restored) && order.stored.lifetime.get_deadline_ms().is_some()
+            }) {
                 order.bounds = order.stored.lifetime.resume(now_ms, header);
             }
         } else if !self.has_resumed && Some(header.height) > self.start_height {

@@ -55,6 +55,25 @@ fn give_an_order_that_is_accepted_during_a_disconnection_its_whole_lifetime() {
 }
 
 #[test]
+fn state_no_deadline_beyond_the_lifetime_of_an_order_that_is_accepted_during_a_halt() {
+    let mut fixture = Fixture::new_funded(2);
+    let order = NewOrder { lifetime_ms: Some(60_000), ..create_order("a", MILLION, Mode::Proven) };
+    let halted_ms = fixture.get_balances(CLIENT).complete.ledger_time_ms;
+    fixture.set_venues_paused(true);
+    fixture.committee.set_halted(true);
+    fixture.run_for(20_000);
+
+    assert_eq!(fixture.submit_order(&order).unwrap().status.deadline_ledger_ms, None);
+    fixture.committee.set_halted(false);
+    fixture.run_for(3_000);
+    let deadline_ms = fixture.submit_order(&order).unwrap().status.deadline_ledger_ms.unwrap();
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    assert!((59_000..62_000).contains(&(deadline_ms - halted_ms)), "{deadline_ms} after {halted_ms}");
+    assert_eq!(fixture.submit_order(&order).unwrap().status.deadline_ledger_ms, Some(deadline_ms));
+}
+
+#[test]
 fn continue_an_order_across_restarts_that_follow_each_other_closely() {
     let mut fixture = Fixture::new_funded(3);
     fixture.set_venues_paused(true);

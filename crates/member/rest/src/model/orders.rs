@@ -309,6 +309,7 @@ pub(crate) struct Order {
     #[serde(skip)]
     pub failure_tag: Option<u64>,
     /// The order cannot trade after this ledger time. Present until it has traded or has finally failed.
+    /// An order that is accepted while the gateway receives no block has it only after the next one.
     #[serde(skip_serializing_if = "Option::is_none")]
     deadline_ledger_ms: Option<u64>,
     /// Present while the status is `matched`. The first has won.
