@@ -105,7 +105,7 @@ impl Acceptor {
                 Member::restore_change(&mut members[index], change, generation);
             }
         })?;
-        members.iter_mut().for_each(|member| member.session.count_unconfirmed_reports());
+        members.iter_mut().for_each(Member::finish_restoring);
         let context = Context {
             time: Time::default(),
             started_ms: None,
@@ -159,7 +159,10 @@ impl Acceptor {
 
     /// While the gateway catches up, terms that its market does not allow are refused only provisionally.
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
-        self.context.is_catching_up = is_catching_up && !self.has_reply;
+        let is_catching_up = is_catching_up && !self.has_reply;
+        if std::mem::replace(&mut self.context.is_catching_up, is_catching_up) && !is_catching_up {
+            self.changed_members.extend(&self.events.active_members);
+        }
     }
 
     /// During this period after a start, a dealer that logs on gets the requests that have arrived since the start.
@@ -171,7 +174,10 @@ impl Acceptor {
         if self.context.log.is_entry_full() {
             self.early_effects = self.advance(time);
         }
-        self.has_reply |= matches!(input, Input::Reply(_, Ok(_)));
+        if !self.has_reply && matches!(input, Input::Reply(_, Ok(_))) {
+            self.has_reply = true;
+            self.set_catching_up(false);
+        }
         self.context.time = time;
         match input {
             Input::Connected(id) => {

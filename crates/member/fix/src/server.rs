@@ -43,6 +43,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
     };
     let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;
+    acceptor.set_catching_up(true);
     let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
     let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
     let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);
@@ -73,29 +74,29 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
         // The order is random, so that neither new connections nor the input of open ones starve the other.
         tokio::select! {
-                    result = &mut log_exit => {
-                        result?.context("the FIX log has failed")?;
-                        return Err(anyhow!("the FIX log has stopped"));
-                    }
-                    Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
-                    (connection, _) = listener.accept_connection() => {
-                        last_id += 1;
-                        acceptor.handle_input(get_time(), Input::Connected(last_id));
-                        driver.start_connection(last_id, connection);
-                    }
-                    _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
-                        acceptor.set_catching_up(!readiness.is_ready());
-        acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
-                        if directory.has_changed()? {
-                            acceptor.set_directory(directory.borrow_and_update().clone());
-                        }
-                        let time = get_time();
-                        inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
-                    }
-                    // Yielding lets the connections and the calls that this burst has woken run before the next one.
-                    () = yield_now(), if is_due => {}
-                    () = &mut timer, if deadline.is_some() && !is_due => {}
+            result = &mut log_exit => {
+                result?.context("the FIX log has failed")?;
+                return Err(anyhow!("the FIX log has stopped"));
+            }
+            Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
+            (connection, _) = listener.accept_connection() => {
+                last_id += 1;
+                acceptor.handle_input(get_time(), Input::Connected(last_id));
+                driver.start_connection(last_id, connection);
+            }
+            _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
+                acceptor.set_catching_up(!readiness.is_ready());
+                acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
+                if directory.has_changed()? {
+                    acceptor.set_directory(directory.borrow_and_update().clone());
                 }
+                let time = get_time();
+                inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
+            }
+            // Yielding lets the connections and the calls that this burst has woken run before the next one.
+            () = yield_now(), if is_due => {}
+            () = &mut timer, if deadline.is_some() && !is_due => {}
+        }
     }
 }
 

@@ -90,6 +90,12 @@ impl Member {
         }
     }
 
+    /// A logged cancellation must reach the gateway before that resumes its order.
+    pub fn finish_restoring(&mut self) {
+        self.session.count_unconfirmed_reports();
+        self.orders.require_submission();
+    }
+
     /// Logs again each record that must outlive the generations below `first_generation`.
     pub fn renew_records(&mut self, log: &mut LogWriter, first_generation: u64) {
         self.session.renew_records(log, first_generation);

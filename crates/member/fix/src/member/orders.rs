@@ -51,6 +51,8 @@ pub(super) struct Orders {
     open: BTreeMap<Nullifier, OpenOrder>,
     /// In order of arrival.
     unsubmitted: Vec<Nullifier>,
+    /// Those that wait for the gateway to catch up, or for the member's trade cursor.
+    held: Vec<Nullifier>,
     /// The open orders whose last submission met an overload. New orders are refused meanwhile, which bounds them.
     deferred: BTreeSet<Nullifier>,
     retry_ms: Option<u64>,
@@ -95,7 +97,7 @@ impl Orders {
     }
 
     pub fn require_submission(&mut self) {
-        let queued: BTreeSet<_> = self.unsubmitted.iter().copied().collect();
+        let queued: BTreeSet<_> = self.unsubmitted.iter().chain(&self.held).copied().collect();
         self.unsubmitted.extend(self.open.keys().filter(|nullifier| !queued.contains(nullifier)));
     }
 }
@@ -171,7 +173,8 @@ impl Member {
         self.orders.unsubmitted.push(nullifier);
     }
 
-    /// An order waits for the member's trade cursor, which must precede its fill.
+    /// An order waits for the member's trade cursor, which must precede its fill. It also waits for the gateway to
+    /// catch up, since a call that is repeated until then could start it after its cancellation.
     pub(super) fn submit_orders(&mut self, context: &mut Context) {
         while let Some(&(_, nullifier)) =
             self.orders.lease_ends.first().filter(|(end_ms, _)| *end_ms <= context.time.monotonic_ms)
@@ -180,22 +183,31 @@ impl Member {
             self.orders.unsubmitted.push(nullifier);
         }
         self.orders.retry_ms.take_if(|retry_ms| *retry_ms <= context.time.monotonic_ms);
-        if self.orders.retry_ms.is_some() || !self.trades.has_cursor() {
+        if self.orders.retry_ms.is_some() {
             return;
+        }
+        let is_held = context.is_catching_up || !self.trades.has_cursor();
+        if !is_held {
+            self.orders.unsubmitted.splice(..0, self.orders.held.drain(..));
         }
         for nullifier in std::mem::take(&mut self.orders.unsubmitted) {
             let Some(open) = self.orders.open.get(&nullifier).filter(|open| open.call_id.is_none()) else {
                 continue;
             };
             let (member, stored) = (self.identity.member.clone(), open.stored.value.clone());
+            if is_held && stored.cancellation_id.is_none() {
+                self.orders.held.push(nullifier);
+                continue;
+            }
             let has_expired = open.is_restored && stored.compute_remaining_lease_ms(context) == 0;
             let call = match stored.order.clone() {
                 Some(order) if !stored.is_stopped() && !has_expired => Call::SubmitOrder { member, order },
                 // The gateway records it as failed, so a delayed copy of the first submission cannot trade.
-                Some(order) if stored.cancellation_id.is_none() || open.is_unknown => Call::SubmitOrder {
+                Some(order) if stored.cancellation_id.is_none() => Call::SubmitOrder {
                     member,
                     order: NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order },
                 },
+                Some(order) if open.is_unknown => Call::SubmitCancelledOrder { member, order },
                 _ => Call::CancelOrder { member, order_id: stored.order_id.clone() },
             };
             let submission_id = self.start_call(context, Purpose::Order(nullifier), call);

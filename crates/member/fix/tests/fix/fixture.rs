@@ -121,6 +121,7 @@ impl Fixture {
         self.gateway.drop_events();
         let entries: Vec<_> = self.log.iter().map(|(_, entry)| entry.clone()).collect();
         self.acceptor = Acceptor::new(self.config.clone(), &entries).unwrap();
+        self.acceptor.set_catching_up(true);
         self.advance_acceptor();
     }
 

@@ -32,6 +32,8 @@ pub struct ModelGateway {
     /// Replaces the accrued interest of each line.
     pub accrued: Option<i64>,
     pub requested_price: &'static str,
+    /// While it is true, no call gets a reply.
+    pub is_catching_up: bool,
 }
 
 impl ModelGateway {
@@ -57,6 +59,7 @@ impl ModelGateway {
             order_error: None,
             accrued: None,
             requested_price: REQUESTED_PRICE,
+            is_catching_up: false,
         }
     }
 
@@ -75,10 +78,20 @@ impl ModelGateway {
         self.events.push(MemberEvent { member: parse_member(member), kind, receipt: None });
     }
 
-    /// Returns `None` for a poll that must wait.
+    /// Returns `None` for a call that must wait.
     pub fn answer_call(&mut self, call: &Call) -> Option<Result<Reply, ApiError>> {
+        if self.is_catching_up {
+            return None;
+        }
         Some(match call.clone() {
             Call::SubmitOrder { member, order } => self.submit_order(member, order),
+            Call::SubmitCancelledOrder { member, order } => {
+                let order_id = order.order_id.clone();
+                match self.submit_order(member.clone(), order) {
+                    Ok(_) => return self.answer_call(&Call::CancelOrder { member, order_id }),
+                    error => error,
+                }
+            }
             Call::CheckOrder { member, order } => {
                 let is_new = !self.orders.contains_key(&(member, order.order_id));
                 let error =

@@ -1,11 +1,12 @@
 //! Stale orders, ExpireTime and cancellation.
 
-use vireo_fix::codec::UtcTimestamp;
+use vireo_fix::{Input, codec::UtcTimestamp};
 use vireo_gateway::api::{Call, ErrorCode, Failure, NewOrder, OrderState};
 
 use crate::{
     fixture::*,
     orders::{acknowledge_unsubmitted_order, confirm_reports},
+    wire::create_frame,
 };
 
 const CANCELLED: OrderState = OrderState::Failed { failure: Failure::Cancelled, is_final: false };
@@ -134,6 +135,8 @@ fn cancel_an_order_of_another_api_and_one_that_the_gateway_has_not_accepted() {
     fixture.send_message(&mut client, "35=F|11=C1|41=A1");
     fixture.gateway.order_error = None;
     fixture.advance_time(20);
+    fixture.expect_messages(&client, &["150=6|11=C1|41=A1"]);
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
     fixture.expect_messages(&client, &["150=4|11=C1|41=A1"]);
 
     let order = NewOrder {
@@ -217,7 +220,7 @@ fn end_an_acknowledged_order_that_the_gateway_lacks_only_once_no_disk_can_submit
         let mut fixture = Fixture::new();
         let mut client = fixture.start_session(CLIENT);
         acknowledge_unsubmitted_order(&mut fixture, &mut client);
-        let log = fixture.log.clone();
+        let (log, arrival) = (fixture.log.clone(), fixture.time.utc);
         if is_cancelled {
             fixture.calls.pop_back();
             fixture.send_message(&mut client, "35=F|11=C1|41=A1");
@@ -234,8 +237,54 @@ fn end_an_acknowledged_order_that_the_gateway_lacks_only_once_no_disk_can_submit
         confirm_reports(&mut fixture, &mut client);
         fixture.advance_time(13_000);
         fixture.expect_messages(&client, &[]);
+        if is_cancelled {
+            // The gateway holds this order's lease, which counts from its arrival.
+            assert_eq!(fixture.gateway.get_terms("A1").received_unix_ms, Some(arrival.0));
+            fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+            fixture.run_until_idle();
+        }
         fixture.advance_time(5_000);
         fixture.expect_messages(&client, &[if is_cancelled { "150=4|41=A1" } else { "150=8|11=A1" }, "35=1"]);
         check_old_disk(&mut fixture, log);
     }
+}
+
+#[test]
+fn end_an_order_as_cancelled_if_its_cancellation_arrives_with_it() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let frames = [format!("{FX_ORDER}|11=A1").as_str(), "35=F|11=C1|41=A1"].map(|fields| {
+        client.next_sequence += 1;
+        create_frame(&fixture.add_header(&client, client.next_sequence - 1, fields))
+    });
+
+    fixture.deliver_input(Input::Received(client.connection, frames.concat()));
+
+    fixture.expect_messages(&client, &["150=6|11=C1|58=cancelled"]);
+    assert_eq!(fixture.gateway.get_status("A1").state, CANCELLED);
+}
+
+#[test]
+fn submit_only_cancellations_while_the_gateway_catches_up() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A0");
+    fixture.send_message(&mut client, "35=F|11=C0|41=A0");
+    while fixture.sync_command().is_some() {}
+    fixture.gateway.is_catching_up = true;
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    for message in [&format!("{FX_ORDER}|11=A1"), &format!("{FX_ORDER}|11=A2"), "35=F|11=C1|41=A1"] {
+        fixture.send_message(&mut client, message);
+    }
+    fixture.expect_messages(&client, &["35=A"]);
+
+    let order_calls = fixture.calls.iter().filter_map(|(_, call)| match call {
+        Call::SubmitOrder { order, .. } => Some(format!("submit {}", order.order_id)),
+        Call::CancelOrder { order_id, .. } => Some(format!("cancel {order_id}")),
+        _ => None,
+    });
+    assert_eq!(order_calls.collect::<Vec<_>>(), ["cancel A0", "cancel A1"]);
+    fixture.gateway.is_catching_up = false;
+    fixture.expect_messages(&client, &["150=6|11=C0", "150=0|11=A2", "150=6|11=C1"]);
 }

@@ -133,7 +133,7 @@ pub struct NewPayment {
     pub reference: String,
 }
 
-/// [`super::GatewayClient`] has a documented method for each call.
+/// [`super::GatewayClient`] has a documented method for each call that applications need.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Call {
     SubmitOrder {
@@ -261,6 +261,11 @@ pub enum Call {
     ChallengeForMember {
         member: MemberId,
         claims: Vec<Nullifier>,
+    },
+    /// [`Call::SubmitOrder`] and [`Call::CancelOrder`] in one step, so a new order ends without an attempt.
+    SubmitCancelledOrder {
+        member: MemberId,
+        order: NewOrder,
     },
 }
 

@@ -76,6 +76,7 @@ fn may_accept_later_copy(call: &Call, error: &ApiError) -> bool {
         || matches!(
             call,
             Call::SubmitOrder { .. }
+                | Call::SubmitCancelledOrder { .. }
                 | Call::AcceptPrice { .. }
                 | Call::CancelOrder { .. }
                 | Call::RequestPrices { .. }

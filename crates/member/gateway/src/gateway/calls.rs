@@ -18,6 +18,7 @@ use crate::{
 fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<AccountIndex, ApiError> {
     match call {
         Call::SubmitOrder { member, .. }
+        | Call::SubmitCancelledOrder { member, .. }
         | Call::CheckOrder { member, .. }
         | Call::RequestPrices { member, .. }
         | Call::GetPrices { member, .. }
@@ -102,7 +103,11 @@ impl GatewayCore {
                 }
                 dealers.set_kill_switch(context, caller, account, is_on)
             }
-            _ if account >= context.complete_account_count => {
+            call if account >= context.complete_account_count => {
+                // A restored order would resume before the caller repeats its cancellation.
+                if let Call::CancelOrder { order_id, .. } = call {
+                    orders.stop_order(context, account, &order_id);
+                }
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
             }
             Call::GetBalances { min_height, .. }
@@ -116,6 +121,12 @@ impl GatewayCore {
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
             Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
+            Call::SubmitCancelledOrder { order, .. } => {
+                let order_id = order.order_id.clone();
+                let reply = orders.submit_order(context, reads, caller, account, order)?;
+                orders.stop_order(context, account, &order_id);
+                Ok(reply)
+            }
             Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
             Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {

@@ -104,9 +104,13 @@ impl Orders {
         account: AccountIndex,
         order_id: String,
     ) -> CallResult {
-        let nullifier = compute_nullifier(context, account, &order_id);
-        self.fail_order(context, nullifier, Failure::Cancelled);
+        self.stop_order(context, account, &order_id);
         self.get_order(context, reads, caller, account, order_id)
+    }
+
+    /// Fails the order as cancelled if it is open.
+    pub fn stop_order(&mut self, context: &mut Context, account: AccountIndex, order_id: &str) {
+        self.fail_order(context, compute_nullifier(context, account, order_id), Failure::Cancelled);
     }
 
     /// Replies after a sync, so that a crash undoes nothing that the reply shows.

@@ -182,3 +182,40 @@ fn report_no_deadline_that_a_crash_can_undo() {
     assert_eq!(statuses.iter().map(|status| status.deadline_ledger_ms).collect::<Vec<_>>(), [None]);
     assert!(fixture.submit_order(&create_long_order("a")).unwrap().status.deadline_ledger_ms.is_some());
 }
+
+#[test]
+fn cancel_a_restored_order_while_the_gateway_catches_up() {
+    let mut fixture = Fixture::new_funded(8);
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_for(100);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.set_venues_paused(false);
+
+    let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
+    let call_id = fixture.start_call(CLIENT, call);
+    fixture.run_for(10);
+    fixture.calls.remove(&call_id).expect("the gateway has not caught up");
+
+    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
+}
+
+#[test]
+fn trade_no_copy_of_an_order_that_was_submitted_as_cancelled() {
+    let mut fixture = Fixture::new_funded(9);
+    fixture.run_for(30_000);
+    let (gateway, member) = (get_gateway(CLIENT), parse_member(CLIENT));
+    let now_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().wall_time_ms);
+    let order = NewOrder { received_unix_ms: Some(now_ms), ..create_long_order("a") };
+    let copy = fixture.simulation.copy_disk(gateway);
+
+    fixture.send_call(CLIENT, Call::SubmitCancelledOrder { member, order: order.clone() }).unwrap();
+
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Cancelled);
+    fixture.simulation.restore_disk(gateway, copy);
+    fixture.simulation.restart_node(gateway);
+    fixture.events.clear();
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_failure("a");
+    assert_eq!((fixture.auctions.len(), fixture.count_trades()), (0, 0));
+}

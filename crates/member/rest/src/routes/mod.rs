@@ -86,7 +86,6 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(trades::get_disclosure))
         .routes(routes!(statements::get_statement))
         .routes(routes!(orders::get_order))
-        .routes(routes!(orders::cancel_order))
         .routes(routes!(prices::request_prices))
         .routes(routes!(prices::get_prices))
         .routes(routes!(prices::accept_price))
@@ -103,7 +102,8 @@ pub(crate) fn create_router(service: Arc<Service>) -> serde_json::Result<Router>
         .routes(routes!(events::list_events))
         .routes(routes!(events::stream_events))
         .route_layer(from_fn_with_state(service.clone(), require_readiness))
-        // The controls also work while the ledger is unreachable.
+        // Cancellations and the controls also take effect while the ledger is unreachable.
+        .routes(routes!(orders::cancel_order))
         .routes(routes!(controls::get_controls))
         .routes(routes!(controls::set_limits))
         .routes(routes!(controls::set_kill_switch))
