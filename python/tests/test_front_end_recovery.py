@@ -105,6 +105,19 @@ def test_deliver_provisional_events_after_the_page_that_ends_a_replay(sandbox: S
     assert [event["is_final"] for event in events if event.get("status") == "failed"] == [False, True]
 
 
+def test_deliver_a_failure_to_a_reader_whose_every_poll_finds_a_payment(sandbox: Sandbox) -> None:
+    order = {"order_id": "busy-replay", "lines": [LINE], "dealers": ["dealer-2"]}
+    assert call_api(sandbox, "client-4", "/v1/orders?wait_ms=60000", order)["is_final"]
+    cursor, events = "start", []
+    for index in range(3):
+        height = send_transfer(sandbox, f"busy-{index}", "client-4")
+        page = call_api(sandbox, "client-4", f"/v1/events?cursor={cursor}&limit=1000&min_height={height}")
+        cursor = page["next_cursor"]
+        events += page["items"]
+
+    assert [event["order_id"] for event in events if event["type"] == "order"] == ["busy-replay"]
+
+
 def test_deliver_a_request_that_precedes_the_reconnection_after_a_restart(sandbox: Sandbox) -> None:
     old_cursor = call_api(sandbox, "dealer-1", "/v1/events")["next_cursor"]
     # The request is kept for 5 s after the start, so a slower round shows nothing.

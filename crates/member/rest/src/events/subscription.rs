@@ -69,13 +69,7 @@ impl Subscription {
                 (self.cursor.live, self.replay_end) = (None, Some(end));
                 continue;
             };
-            let mut events = if self.cursor.ledger_sequence < end.ledger_sequence {
-                self.replay_ledger(&end, max_count).await?
-            } else if self.cursor.failure_tag < end.failure_tag {
-                self.replay_failures(&end, max_count).await?
-            } else {
-                Vec::new()
-            };
+            let mut events = self.replay_events(&end, max_count).await?;
             if self.cursor.ledger_sequence >= end.ledger_sequence
                 && self.cursor.failure_tag >= end.failure_tag
             {
@@ -136,7 +130,36 @@ impl Subscription {
         Some(events.into_iter().map(pass_event).collect())
     }
 
-    async fn replay_ledger(&mut self, end: &Cursor, max_count: usize) -> Result<Vec<Event>> {
+    /// Failures follow the last ledger events in one page, since a poll's next replay may again start with the ledger.
+    async fn replay_events(&mut self, end: &Cursor, max_count: usize) -> Result<Vec<Event>> {
+        let (bodies, next_sequence) = self.read_ledger(end, max_count).await?;
+        let failures = if next_sequence >= end.ledger_sequence && self.cursor.failure_tag < end.failure_tag {
+            let member = self.identity.member.clone();
+            Some(self.service.client.list_failures(member, self.cursor.failure_tag).await?)
+        } else {
+            None
+        };
+        let mut events: Vec<_> = bodies.into_iter().map(|body| self.pass_event(Arc::new(body))).collect();
+        self.cursor.ledger_sequence = next_sequence;
+        // The gateway has dropped the failures since the replay started.
+        if failures.as_ref().is_some_and(Vec::is_empty) {
+            self.cursor.failure_tag = end.failure_tag;
+        }
+        for order in failures.into_iter().flatten().take(max_count - events.len()) {
+            if self.cursor.failure_tag >= end.failure_tag {
+                break;
+            }
+            let order = Order::new(&self.service.get_market(), order.into(), None);
+            events.push(self.pass_event(Arc::new(EventBody::Order(order))));
+        }
+        Ok(events)
+    }
+
+    /// Returns up to `max_count` ledger events from the cursor until `end`, and the sequence that follows them.
+    async fn read_ledger(&self, end: &Cursor, max_count: usize) -> Result<(Vec<EventBody>, u64)> {
+        if self.cursor.ledger_sequence >= end.ledger_sequence {
+            return Ok((Vec::new(), self.cursor.ledger_sequence));
+        }
         let member = &self.identity.member;
         let read = self.service.client.list_trade_updates(member.clone(), self.cursor.ledger_sequence);
         let page = self.service.read_history(member, read).await?;
@@ -149,27 +172,8 @@ impl Subscription {
             .collect();
         bodies.sort_by_key(EventBody::get_ledger_sequence);
         let next_sequence = bodies.get(max_count).and_then(EventBody::get_ledger_sequence);
-        let events = bodies.into_iter().take(max_count).map(|body| self.pass_event(Arc::new(body))).collect();
-        self.cursor.ledger_sequence = next_sequence.unwrap_or(page.next_sequence.min(end.ledger_sequence));
-        Ok(events)
-    }
-
-    async fn replay_failures(&mut self, end: &Cursor, max_count: usize) -> Result<Vec<Event>> {
-        let orders =
-            self.service.client.list_failures(self.identity.member.clone(), self.cursor.failure_tag).await?;
-        // The gateway has dropped the failures since the replay started.
-        if orders.is_empty() {
-            self.cursor.failure_tag = end.failure_tag;
-        }
-        let mut events = Vec::new();
-        for order in orders.into_iter().take(max_count) {
-            if self.cursor.failure_tag >= end.failure_tag {
-                break;
-            }
-            let order = Order::new(&self.service.get_market(), order.into(), None);
-            events.push(self.pass_event(Arc::new(EventBody::Order(order))));
-        }
-        Ok(events)
+        bodies.truncate(max_count);
+        Ok((bodies, next_sequence.unwrap_or(page.next_sequence.min(end.ledger_sequence))))
     }
 }
 
