@@ -56,11 +56,11 @@ pub(crate) enum Purpose {
         request_id: Option<String>,
         subject: Subject,
     },
-    /// Looks for the original of an order that is invalid today. Without one, `rejection` is sent.
+    /// Compares a possible duplicate with the gateway's order of that id. Without one, `rejection` is sent, if any.
     Original {
         order_id: String,
         subject: Subject,
-        rejection: (OrderRejectReason, String),
+        rejection: Option<(OrderRejectReason, String)>,
     },
     Quote {
         request_id: Digest,

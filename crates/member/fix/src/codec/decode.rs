@@ -150,6 +150,10 @@ impl<'a> Message<'a> {
         &self.fields
     }
 
+    pub fn omit_tags(&self, tags: &[u32]) -> Self {
+        Self { fields: self.fields.iter().filter(|field| !tags.contains(&field.0)).copied().collect() }
+    }
+
     /// Returns the value of an optional field, which must be UTF-8.
     pub fn find_text(&self, tag: u32) -> Result<Option<&'a str>, FieldError> {
         let mut values = self.fields.iter().filter(|field| field.0 == tag).map(|field| field.1);

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
-    api::{ApiError, Call, ErrorCode, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
+    api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
     front_end::{Identity, SessionGuard},
 };
 use vireo_market::MemberId;
@@ -169,12 +169,9 @@ impl Member {
             Purpose::Status { order_id, request_id, subject } => {
                 self.handle_status_reply(context, &order_id, request_id, subject, reply)
             }
-            Purpose::Original { order_id, subject, rejection } => match reply {
-                Err(ApiError { code: ErrorCode::NotFound, .. }) => {
-                    self.reject_terms(context, &order_id, subject, rejection)
-                }
-                reply => self.handle_status_reply(context, &order_id, None, subject, reply),
-            },
+            Purpose::Original { order_id, subject, rejection } => {
+                self.handle_original_reply(context, &order_id, subject, rejection, reply)
+            }
             Purpose::Quote { request_id, quote_id, is_copy } => {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
             }

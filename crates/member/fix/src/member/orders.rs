@@ -44,6 +44,19 @@ struct OpenOrder {
     is_unknown: bool,
     /// Whether the record is from an earlier process, which may have reported the order's end.
     is_restored: bool,
+    /// Whether the gateway had the order before its first submission, once the first check has shown that.
+    has_original: Option<bool>,
+}
+
+impl OpenOrder {
+    fn new(stored: Logged<StoredOrder>, is_restored: bool) -> Self {
+        Self { stored, call_id: None, is_unknown: false, is_restored, has_original: None }
+    }
+
+    /// A stale copy of a known order is reported like any other copy.
+    fn is_stale(&self) -> bool {
+        self.stored.value.is_stale() && self.has_original != Some(true)
+    }
 }
 
 #[derive(Default)]
@@ -81,9 +94,7 @@ impl Orders {
 
     pub fn restore_order(&mut self, nullifier: Nullifier, stored: Option<Logged<StoredOrder>>) {
         match stored {
-            Some(stored) => self
-                .open
-                .insert(nullifier, OpenOrder { stored, call_id: None, is_unknown: false, is_restored: true }),
+            Some(stored) => self.open.insert(nullifier, OpenOrder::new(stored, true)),
             None => self.open.remove(&nullifier),
         };
     }
@@ -102,6 +113,10 @@ impl Orders {
     }
 }
 
+fn create_conflict() -> (OrderRejectReason, String) {
+    (OrderRejectReason::DuplicateOrder, "ClOrdID is in use with other terms".to_owned())
+}
+
 impl Member {
     pub(super) fn handle_order(
         &mut self,
@@ -111,23 +126,16 @@ impl Member {
         let order_id = message.get_identifier(tag::CL_ORD_ID)?;
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let original = self.orders.get_order(&nullifier);
-        let (reason, text) = match (decode_order(context, &self.identity.member, message), original) {
+        let member = self.identity.member.clone();
+        let (order, rejection) = match (decode_order(context, &member, message), original) {
             (Err(TermsError::Field(error)), _) => return Err(error),
             (Err(_), _) if context.is_catching_up => {
                 self.refuse_request(context, message, CATCHING_UP_TEXT);
                 return Ok(());
             }
-            (Err(TermsError::Refused(reason, text)), None) => (reason, text),
             (_, Some(StoredOrder { order: None, .. })) => {
                 self.refuse_request(context, message, "a cancellation of this ClOrdID is in progress");
                 return Ok(());
-            }
-            (Ok(order), Some(original)) if original.has_terms(order.clone()) => {
-                self.request_status(context, message, order_id, None);
-                return Ok(());
-            }
-            (_, Some(_)) => {
-                (OrderRejectReason::DuplicateOrder, "ClOrdID is in use with other terms".to_owned())
             }
             (Ok(order), None) => {
                 if !self.orders.deferred.is_empty() || self.orders.is_full() {
@@ -137,30 +145,55 @@ impl Member {
                 }
                 return Ok(());
             }
+            (Ok(order), Some(_)) => (Some(order), create_conflict()),
+            (Err(TermsError::Refused(reason, text)), _) => (
+                decode_order(context, &member, &message.omit_tags(&TIME_DEPENDENT_TAGS)).ok(),
+                original.map_or((reason, text), |_| create_conflict()),
+            ),
         };
-        if original.is_none()
-            && message.list_fields().iter().any(|(tag, _)| TIME_DEPENDENT_TAGS.contains(tag))
-        {
-            let (order_id, subject) = (order_id.to_owned(), Subject::from_message(message));
-            let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
-            self.start_call(
-                context,
-                Purpose::Original { order_id, subject, rejection: (reason, text) },
-                call,
-            );
-        } else {
-            self.reject_terms(context, order_id, Subject::from_message(message), (reason, text));
+        let has_terms = original.zip(order.clone()).is_some_and(|(stored, order)| stored.has_terms(order));
+        let (rejection, subject) = ((!has_terms).then_some(rejection), Subject::from_message(message));
+        // An unacknowledged order may itself conflict with an earlier one, which only the gateway knows.
+        match order.filter(|_| original.is_none_or(|stored| stored.phase == Phase::Unacknowledged)) {
+            Some(order) => {
+                let purpose = Purpose::Original { order_id: order_id.to_owned(), subject, rejection };
+                self.start_call(context, purpose, Call::CheckOrder { member, order });
+            }
+            None => self.answer_duplicate(context, order_id, subject, rejection),
         }
         Ok(())
     }
 
-    pub(super) fn reject_terms(
+    pub(super) fn handle_original_reply(
         &mut self,
         context: &mut Context,
         order_id: &str,
         subject: Subject,
-        (reason, text): (OrderRejectReason, String),
+        rejection: Option<(OrderRejectReason, String)>,
+        reply: Result<Reply, ApiError>,
     ) {
+        let rejection = match reply {
+            Ok(Reply::OrderChecked { is_new: false }) => None,
+            Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(create_conflict()),
+            Err(ApiError { code: ErrorCode::Timeout, .. }) => {
+                return tracing::warn!(member = %self.identity.member, "a duplicate order has timed out");
+            }
+            _ => rejection,
+        };
+        self.answer_duplicate(context, order_id, subject, rejection);
+    }
+
+    /// Sends `rejection`, or without one the status of the original.
+    fn answer_duplicate(
+        &mut self,
+        context: &mut Context,
+        order_id: &str,
+        subject: Subject,
+        rejection: Option<(OrderRejectReason, String)>,
+    ) {
+        let Some((reason, text)) = rejection else {
+            return self.request_status(context, subject, order_id, None);
+        };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let reporter = OrderReporter::new(context, nullifier, order_id, subject);
         let report = reporter.create_rejection(self.session.create_unique_id(context), reason, &text);
@@ -231,9 +264,10 @@ impl Member {
         nullifier: Nullifier,
         reply: Result<Reply, ApiError>,
     ) {
-        let is_current =
-            self.orders.open.get(&nullifier).is_some_and(|open| open.call_id == Some(submission_id));
-        if is_current && matches!(reply, Ok(Reply::OrderChecked { is_new: true })) {
+        let open = self.orders.open.get_mut(&nullifier).filter(|open| open.call_id == Some(submission_id));
+        let Some(open) = open else { return };
+        open.has_original.get_or_insert(matches!(reply, Ok(Reply::OrderChecked { is_new: false })));
+        if matches!(reply, Ok(Reply::OrderChecked { is_new: true })) {
             self.update_order(context, nullifier, OrderState::Open);
         }
     }
@@ -320,9 +354,8 @@ impl Member {
 
     /// Reports what has changed if the order is open, and the gateway has it in `state`.
     pub(super) fn update_order(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
-        let Some(stored) = self.orders.open.get(&nullifier).map(|open| open.stored.value.clone()) else {
-            return;
-        };
+        let Some(open) = self.orders.open.get(&nullifier) else { return };
+        let (stored, is_stale) = (open.stored.value.clone(), open.is_stale());
         let reporter = stored.create_reporter(context, nullifier);
         let (report, phase) = match (&state, stored.phase) {
             (
@@ -347,7 +380,7 @@ impl Member {
                 let text = describe_failure(Failure::Cancelled);
                 (reporter.create_cancel_answer(id, Status::PendingCancel, text), Phase::Cancelling)
             }
-            _ if stored.is_stale() => return,
+            _ if is_stale => return,
             (&OrderState::Failed { failure, .. }, Phase::Unacknowledged | Phase::Acknowledged) => (
                 reporter.create_transition(Status::PendingCancel, describe_failure(failure)),
                 Phase::Failing(failure),
@@ -387,7 +420,8 @@ impl Member {
         message: &Message,
     ) -> Result<(), FieldError> {
         let request_id = message.find_echo(tag::ORD_STATUS_REQ_ID).map(str::to_owned);
-        self.request_status(context, message, message.get_identifier(tag::CL_ORD_ID)?, request_id);
+        let order_id = message.get_identifier(tag::CL_ORD_ID)?;
+        self.request_status(context, Subject::from_message(message), order_id, request_id);
         Ok(())
     }
 
@@ -395,7 +429,7 @@ impl Member {
     fn request_status(
         &mut self,
         context: &mut Context,
-        message: &Message,
+        subject: Subject,
         order_id: &str,
         request_id: Option<String>,
     ) {
@@ -412,11 +446,7 @@ impl Member {
         } else {
             let order_id = order_id.to_owned();
             let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
-            self.start_call(
-                context,
-                Purpose::Status { order_id, request_id, subject: Subject::from_message(message) },
-                call,
-            );
+            self.start_call(context, Purpose::Status { order_id, request_id, subject }, call);
         }
     }
 
@@ -469,9 +499,8 @@ impl Member {
 
     /// Reports a final failure, or a trade whose fill was reported before this order's message.
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, state: &OrderState) {
-        let Some(stored) = self.orders.open.get(&nullifier).map(|open| open.stored.value.clone()) else {
-            return;
-        };
+        let Some(open) = self.orders.open.get(&nullifier) else { return };
+        let (stored, is_stale) = (open.stored.value.clone(), open.is_stale());
         let (reporter, has_terms) = (stored.create_reporter(context, nullifier), stored.order.is_some());
         // An order that was never acknowledged may repeat one whose cancellation has been reported.
         let is_unacknowledged = stored.phase == Phase::Unacknowledged;
@@ -483,7 +512,7 @@ impl Member {
             OrderState::Failed { failure: Failure::Duplicate, .. } => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Filled)
             }
-            OrderState::Failed { failure: Failure::Expired, .. } if stored.is_stale() => {
+            OrderState::Failed { failure: Failure::Expired, .. } if is_stale => {
                 let text = "the order is stale: see tags 52, 60, 122 and 126";
                 self.reject_order(context, nullifier, OrderRejectReason::StaleOrder, text);
             }
@@ -522,11 +551,12 @@ impl Member {
         let stored = context
             .log
             .append_record(&self.identity.member, stored, |stored| LogRecord::Order(nullifier, Some(stored)));
-        let call_id = self.orders.open.get(&nullifier).and_then(|open| open.call_id);
+        let (call_id, has_original) =
+            self.orders.open.get(&nullifier).map_or((None, None), |open| (open.call_id, open.has_original));
         self.orders
             .open
             .entry(nullifier)
-            .insert_entry(OpenOrder { stored, call_id, is_unknown: false, is_restored: false })
+            .insert_entry(OpenOrder { call_id, has_original, ..OpenOrder::new(stored, false) })
             .into_mut()
     }
 }

@@ -93,10 +93,13 @@ impl ModelGateway {
                 }
             }
             Call::CheckOrder { member, order } => {
-                let is_new = !self.orders.contains_key(&(member, order.order_id));
-                let error =
-                    self.order_error.filter(|_| is_new).map(|code| ApiError::new(code, "not accepted"));
-                error.map_or(Ok(Reply::OrderChecked { is_new }), Err)
+                if self.orders.contains_key(&(member.clone(), order.order_id.clone())) {
+                    return Some(
+                        self.submit_order(member, order).map(|_| Reply::OrderChecked { is_new: false }),
+                    );
+                }
+                let error = self.order_error.map(|code| ApiError::new(code, "not accepted"));
+                error.map_or(Ok(Reply::OrderChecked { is_new: true }), Err)
             }
             Call::CancelOrder { member, order_id } => {
                 let status =

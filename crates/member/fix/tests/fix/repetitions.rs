@@ -106,3 +106,69 @@ fn refuse_an_unlisted_instrument_only_provisionally_during_the_catch_up() {
     fixture.send_message(&mut client, "35=D|11=A1|55=EUR/CHF|54=1|38=100|40=1");
     fixture.expect_messages(&client, &["35=A", "35=j|379=A1|380=4"]);
 }
+
+fn settle_order(fixture: &mut Fixture, client: &mut Peer, order: &str) {
+    fixture.send_message(client, order);
+    fixture.expect_messages(client, &["150=0"]);
+    fixture.gateway.start_trade("A1", "1.1");
+    fixture.expect_messages(client, &["150=F", "35=AK"]);
+}
+
+#[test]
+fn reject_an_invalid_order_with_the_id_of_a_trade_and_other_terms() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    settle_order(&mut fixture, &mut client, &format!("{FX_ORDER}|11=A1"));
+    for (fields, report) in
+        [("55=AUD/USD|38=100|75=20270128", "150=8|103=1"), ("55=EUR/USD|38=200|75=20270127", "150=8|103=6")]
+    {
+        fixture.send_message(&mut client, &format!("35=D|11=A1|54=1|40=1|{fields}"));
+        fixture.expect_messages(&client, &[report]);
+    }
+}
+
+#[test]
+fn answer_a_copy_of_an_open_order_with_its_status_after_its_trade_date() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order = format!("{FX_ORDER}|11=A1|75=20270128");
+    fixture.send_message(&mut client, &order);
+    fixture.expect_messages(&client, &["150=0"]);
+    fixture.time.utc.0 += 86_400_000;
+
+    fixture.send_message(&mut client, &order);
+
+    fixture.expect_messages(&client, &["150=I|39=0"]);
+}
+
+#[test]
+fn compare_each_duplicate_with_the_original_while_a_conflicting_one_is_in_progress() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let order = format!("{FX_ORDER}|11=A1");
+    settle_order(&mut fixture, &mut client, &order);
+    let conflicting_order = order.replace("38=100", "38=200");
+
+    for (copy, status_count) in [(&conflicting_order, 0), (&order, 1)] {
+        fixture.send_message(&mut client, &conflicting_order);
+        fixture.send_message(&mut client, copy);
+        fixture.run_until_idle();
+
+        let reports = fixture.take_messages(&client);
+        let count_reports = |pattern| reports.iter().filter(|report| report.matches_pattern(pattern)).count();
+        assert_eq!(["150=I|39=2", "150=8|103=6"].map(count_reports), [status_count, 2 - status_count]);
+    }
+}
+
+#[test]
+fn answer_a_stale_copy_of_an_expired_order_with_its_outcome() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::Expired, true);
+    fixture.expect_messages(&client, &["150=4|58=expired"]);
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O|97=Y|60=20270128-11:00:00"));
+
+    fixture.expect_messages(&client, &["150=4|58=expired|97=Y"]);
+}
