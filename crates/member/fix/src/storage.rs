@@ -17,7 +17,7 @@ use crate::{
     session::{SentMessage, SequenceNumbers},
 };
 
-/// Version 2 appends [`LogRecord::Order`] and version 3 [`LogRecord::FirstLogon`], so one decoder reads all.
+/// Version 2 appends [`LogRecord::Order`] and version 3 the variants after it, so one decoder reads all.
 const LOG_VERSION: u32 = 3;
 /// An entry with this many changes takes no further input, which keeps it below the log's limit on its size.
 const MAX_ENTRY_CHANGES: usize = 16_384;
@@ -36,6 +36,8 @@ pub(crate) enum LogRecord {
     Order(Nullifier, Option<Arc<StoredOrder>>),
     /// Stands for the cursor until that has a sequence.
     FirstLogon(UtcTimestamp),
+    /// The first outbound number since a start that no confirmation has followed.
+    FirstUnverified(Option<u64>),
 }
 
 /// A record with the generation of its latest copy in the log.

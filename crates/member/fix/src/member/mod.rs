@@ -72,6 +72,7 @@ impl Member {
         match change {
             LogRecord::Sequences(numbers) => self.session.restore_numbers(numbers),
             LogRecord::SequencesReset => self.session.restore_reset(),
+            LogRecord::FirstUnverified(sequence) => self.session.restore_first_unverified(sequence),
             LogRecord::Message(sequence, value) => {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
@@ -92,7 +93,7 @@ impl Member {
 
     /// A logged cancellation must reach the gateway before that resumes its order.
     pub fn finish_restoring(&mut self) {
-        self.session.count_unconfirmed_reports();
+        self.session.finish_restoring();
         self.orders.require_submission();
     }
 

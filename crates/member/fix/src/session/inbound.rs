@@ -30,6 +30,7 @@ impl Session {
             first_valid_test_request: 0,
             inbound_gap: None,
             resend_range: None,
+            first_served: self.numbers.next_outbound,
         });
         if let Err(error) =
             self.check_header(context, logon).and_then(|sequence| self.answer_logon(context, logon, sequence))
@@ -114,6 +115,8 @@ impl Session {
         (link.heartbeat_ms, link.first_valid_test_request) =
             (heartbeat_seconds * 1000, self.numbers.next_outbound);
         (link.inbound_gap, link.resend_range) = (None, None);
+        // A member that starts its numbers has seen none of the acceptor's.
+        self.first_unverified.take_if(|_| sequence == 1);
         self.is_replay_requested |= is_replay_requested;
         tracing::info!(member = %self.member, sequence, is_reset, "a FIX session has logged on");
         let body = Body::new(MessageType::Logon)
@@ -185,7 +188,7 @@ impl Session {
             return Err(FieldError::new(tag::ORIG_SENDING_TIME, RejectReason::InaccurateTime));
         }
         match message_type {
-            Some(MessageType::Heartbeat) => self.confirm_reports(message),
+            Some(MessageType::Heartbeat) => self.confirm_reports(context, message),
             Some(MessageType::TestRequest) => {
                 let body = Body::new(MessageType::Heartbeat)
                     .add_field(tag::TEST_REQ_ID, message.get_text(tag::TEST_REQ_ID)?);
@@ -247,6 +250,7 @@ impl Session {
         }
         if let Some(link) = &mut self.link {
             let (open_first, open_last) = link.resend_range.unwrap_or((first, last));
+            link.first_served = link.first_served.min(first);
             link.resend_range = Some((first.min(open_first), last.max(open_last)));
             (link.first_valid_test_request, link.is_test_request_open) = (self.numbers.next_outbound, false);
         }
@@ -256,13 +260,18 @@ impl Session {
         Ok(())
     }
 
-    fn confirm_reports(&mut self, heartbeat: &Message) {
+    fn confirm_reports(&mut self, context: &mut Context, heartbeat: &Message) {
         if let Some(link) = &mut self.link
             && let Ok(sequence) = heartbeat.get_number(tag::TEST_REQ_ID)
             && (link.first_valid_test_request..self.numbers.next_outbound).contains(&sequence)
         {
             (link.first_valid_test_request, link.is_test_request_open) = (sequence + 1, false);
+            let skipped_range = self.first_unverified.take().map(|first| first..first.max(link.first_served));
             self.set_first_unconfirmed(sequence);
+            let skipped_reports = skipped_range.into_iter().flat_map(|range| self.reports.range(range));
+            for body in skipped_reports.map(|(_, report)| report.value.body.clone()).collect::<Vec<_>>() {
+                self.send_report(context, body, true);
+            }
         }
     }
 }

@@ -64,6 +64,8 @@ struct Link {
     inbound_gap: Option<(u64, u64)>,
     /// The inclusive range that remains to be resent.
     resend_range: Option<(u64, u64)>,
+    /// The number of this connection's Logon, or the lowest that the member has asked for on it.
+    first_served: u64,
 }
 
 pub(crate) struct Session {
@@ -75,6 +77,10 @@ pub(crate) struct Session {
     /// The keys of `reports`, in which a range is counted by binary search.
     report_sequences: Vec<u64>,
     unconfirmed_count: usize,
+    /// The first number since a start, until the member confirms one. If the disk is an older copy, the member has
+    /// seen other messages under some of these numbers, and accepts the first Logon that is past them without a gap.
+    first_unverified: Option<u64>,
+    logged_first_unverified: Option<u64>,
     /// The monotonic time until which earlier resets have used up the rate of repeated reports.
     reset_budget_end_ms: u64,
     /// Whether an accepted Logon has asked for a replay that has not started yet.
@@ -92,6 +98,8 @@ impl Session {
             reports: BTreeMap::new(),
             report_sequences: Vec::new(),
             unconfirmed_count: 0,
+            first_unverified: Some(numbers.next_outbound),
+            logged_first_unverified: None,
             reset_budget_end_ms: 0,
             is_replay_requested: false,
             link: None,
@@ -110,7 +118,16 @@ impl Session {
         self.reports.clear();
     }
 
-    pub fn count_unconfirmed_reports(&mut self) {
+    pub fn restore_first_unverified(&mut self, sequence: Option<u64>) {
+        self.logged_first_unverified = sequence;
+    }
+
+    pub fn finish_restoring(&mut self) {
+        self.first_unverified = self.logged_first_unverified.or(Some(self.numbers.next_outbound));
+        self.count_unconfirmed_reports();
+    }
+
+    fn count_unconfirmed_reports(&mut self) {
         self.report_sequences = self.reports.keys().copied().collect();
         self.set_first_unconfirmed(self.numbers.first_unconfirmed);
     }
@@ -119,6 +136,9 @@ impl Session {
     pub fn renew_records(&mut self, log: &mut LogWriter, first_generation: u64) {
         if self.numbers != SequenceNumbers::INITIAL {
             log.append_change(&self.member, LogRecord::Sequences(self.numbers));
+        }
+        if self.logged_first_unverified.is_some() {
+            log.append_change(&self.member, LogRecord::FirstUnverified(self.logged_first_unverified));
         }
         for (&sequence, report) in self.reports.range_mut(self.numbers.first_unconfirmed..) {
             if let Some(message) = report.renew_record(log, first_generation) {
@@ -133,6 +153,10 @@ impl Session {
         if self.logged_numbers != self.numbers {
             self.logged_numbers = self.numbers;
             log.append_change(&self.member, LogRecord::Sequences(self.numbers));
+            if self.logged_first_unverified != self.first_unverified {
+                self.logged_first_unverified = self.first_unverified;
+                log.append_change(&self.member, LogRecord::FirstUnverified(self.first_unverified));
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 use vireo_fix::{Input, codec::UtcTimestamp};
-use vireo_gateway::api::Call;
+use vireo_gateway::api::{Call, Failure};
 
-use crate::{fixture::*, wire::create_frame};
+use crate::{fixture::*, orders::confirm_reports, wire::create_frame};
 
 fn exchange_heartbeats(fixture: &mut Fixture, peer: &mut Peer, count: usize) {
     for _ in 0..count {
@@ -299,4 +299,52 @@ fn continue_at_the_next_frame_after_garbled_framing() {
         }
         fixture.expect_messages(&client, &["35=0|34=2|112=ping"]);
     }
+}
+
+#[test]
+fn repeat_the_reports_that_an_older_disk_sent_under_used_numbers() {
+    for is_restarted_again in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.submit_order(&mut client, "A1");
+        let (log, old_sequence) = (fixture.log.clone(), client.next_sequence);
+        exchange_heartbeats(&mut fixture, &mut client, 3);
+        fixture.log = log;
+        fixture.restart_process();
+        fixture.gateway.start_trade("A1", "99.5");
+
+        // The engine expects the number 6, so it drops this connection, and accepts the next Logon.
+        fixture.log_on(&mut client, "");
+        let fill = fixture.expect_messages(&client, &["35=A|34=3", "35=2", "150=F"]).remove(2);
+        fixture.close_connection(client.connection);
+        if is_restarted_again {
+            fixture.restart_process();
+        }
+        fixture.log_on(&mut client, "");
+        fixture.expect_messages(&client, &["35=A|34=6", "35=2"]);
+        let gap_fill = format!("35=4|43=Y|123=Y|36={}", client.next_sequence);
+        fixture.send_numbered_message(&client, old_sequence, &gap_fill);
+        confirm_reports(&mut fixture, &mut client);
+
+        fixture.expect_messages(&client, &[&format!("150=F|97=Y|17={}", fill.get_value(17))]);
+        confirm_reports(&mut fixture, &mut client);
+        fixture.expect_messages(&client, &[]);
+    }
+}
+
+#[test]
+fn repeat_no_report_that_the_member_has_requested_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+    fixture.restart_process();
+    fixture.run_until_idle();
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, "35=2|7=3|16=0");
+    fixture.expect_messages(&client, &["35=A|34=4", "150=4|34=3|43=Y", "35=4"]);
+
+    confirm_reports(&mut fixture, &mut client);
+
+    fixture.expect_messages(&client, &[]);
 }
