@@ -108,6 +108,7 @@ impl Acceptor {
         members.iter_mut().for_each(Member::finish_restoring);
         let context = Context {
             time: Time::default(),
+            clock_lag_ms: 0,
             started_ms: None,
             network_id,
             instruments: Instruments::new(&market),
@@ -161,8 +162,14 @@ impl Acceptor {
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         let is_catching_up = is_catching_up && !self.has_reply;
         if std::mem::replace(&mut self.context.is_catching_up, is_catching_up) && !is_catching_up {
+            self.members.iter_mut().for_each(|member| member.correct_receipt_times(&mut self.context));
             self.changed_members.extend(&self.events.active_members);
         }
+    }
+
+    /// Sets how far the host's clock trails the ledger's. It must be 0 until the gateway has caught up.
+    pub fn set_clock_lag_ms(&mut self, clock_lag_ms: u64) {
+        self.context.clock_lag_ms = clock_lag_ms;
     }
 
     /// During this period after a start, a dealer that logs on gets the requests that have arrived since the start.

@@ -20,7 +20,7 @@ pub type ConnectionId = u64;
 pub struct Time {
     /// For timeouts.
     pub monotonic_ms: u64,
-    /// For the fields of messages.
+    /// The host's clock, for the headers of messages.
     pub utc: UtcTimestamp,
 }
 
@@ -80,6 +80,8 @@ pub(crate) enum Purpose {
 
 pub(crate) struct Context {
     pub time: Time,
+    /// How far `time.utc` trails the time of the ledger's headers.
+    pub clock_lag_ms: u64,
     /// The monotonic time of the first [`crate::Acceptor::advance`].
     pub started_ms: Option<u64>,
     pub network_id: NetworkId,
@@ -100,6 +102,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Returns the time for the terms of orders and quotes, which is never behind the core's.
+    pub fn get_market_time(&self) -> UtcTimestamp {
+        UtcTimestamp(self.time.utc.0 + self.clock_lag_ms)
+    }
+
     pub fn allocate_call_id(&mut self) -> u64 {
         self.last_call_id += 1;
         self.last_call_id

@@ -33,7 +33,7 @@ pub(crate) fn decode_order(
     message: &Message,
 ) -> Result<NewOrder, TermsError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
-    let now_ms = context.time.utc.0;
+    let now_ms = context.get_market_time().0;
     let is_quoted =
         message.find_text(tag::ORD_TYPE)? == Some("D") || message.find_text(tag::QUOTE_ID)?.is_some();
     check_value(message, tag::ORD_TYPE, if is_quoted { &["2", "D"] } else { &["1", "2"] })?;

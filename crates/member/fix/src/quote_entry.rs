@@ -55,7 +55,10 @@ pub(crate) fn decode_quote(
         }
         _ => decode_package_prices(context, request, quote)?,
     };
-    Ok(NewQuote { prices, lifetime_ms: expiry.map(|expiry| expiry.0.saturating_sub(context.time.utc.0)) })
+    Ok(NewQuote {
+        prices,
+        lifetime_ms: expiry.map(|expiry| expiry.0.saturating_sub(context.get_market_time().0)),
+    })
 }
 
 fn decode_package_prices(

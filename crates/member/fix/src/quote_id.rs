@@ -40,7 +40,7 @@ pub(crate) fn apply_quote_id(
     if order.dealers.is_empty() {
         order.dealers.push(dealer.clone());
     }
-    if expiry_ms <= context.time.utc.0 {
+    if expiry_ms <= context.get_market_time().0 {
         (order.received_unix_ms, order.lifetime_ms) = (Some(STALE_RECEIPT_TIME_MS), None);
     }
     // An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.

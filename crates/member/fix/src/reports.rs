@@ -135,7 +135,13 @@ pub(crate) struct OrderReporter<'a> {
 
 impl<'a> OrderReporter<'a> {
     pub fn new(context: &'a Context, nullifier: Nullifier, order_id: &'a str, subject: Subject) -> Self {
-        Self { market: &context.market, time: context.time.utc, order_id: Some(order_id), nullifier, subject }
+        Self {
+            market: &context.market,
+            time: context.get_market_time(),
+            order_id: Some(order_id),
+            nullifier,
+            subject,
+        }
     }
 
     /// Like [`Self::create_transition`], as the answer to the OrderCancelRequest `cancellation_id`.

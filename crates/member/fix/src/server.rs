@@ -28,8 +28,16 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Serves FIX on `front_end` until its log fails.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { mut listener, client, mut directory, readiness, configuration, data_directory, .. } =
-        front_end;
+    let FrontEnd {
+        mut listener,
+        client,
+        mut directory,
+        readiness,
+        ledger_clock,
+        configuration,
+        data_directory,
+        ..
+    } = front_end;
     let Directory { market, credentials } = directory.borrow_and_update().clone();
     let config = AcceptorConfig {
         network_id: *configuration.get_network_id(),
@@ -85,12 +93,13 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
                 driver.start_connection(last_id, connection);
             }
             _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
-                acceptor.set_catching_up(!readiness.is_ready());
+                let (ledger_time_ms, time) = (ledger_clock.estimate_time_ms(), get_time());
+                acceptor.set_clock_lag_ms(ledger_time_ms.unwrap_or(0).saturating_sub(time.utc.0));
+                acceptor.set_catching_up(ledger_time_ms.is_none());
                 acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
                 if directory.has_changed()? {
                     acceptor.set_directory(directory.borrow_and_update().clone());
                 }
-                let time = get_time();
                 inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
             }
             // Yielding lets the connections and the calls that this burst has woken run before the next one.

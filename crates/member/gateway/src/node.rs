@@ -14,7 +14,7 @@ use crate::{
     GatewayCore,
     api::{GatewayClient, MembersFile},
     dealers::Presence,
-    front_end::{Credentials, Directory, FrontEnd, Listener, Protocol, Readiness, Sessions},
+    front_end::{Credentials, Directory, FrontEnd, LedgerClock, Listener, Protocol, Readiness, Sessions},
     venue_lists::VenueLists,
 };
 
@@ -35,6 +35,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     let presence = Presence::new(source.sessions.clone(), source.front_end_keys.clone());
     let (members, credentials) = source.read_members(&market)?;
     let (directory_sender, directory) = watch::channel(Directory { market: market.clone(), credentials });
+    let ledger_clock = LedgerClock::default();
     let api_keys: Vec<_> = members.list_api_keys().collect();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.worker_thread_count)
@@ -55,6 +56,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
                 protocol,
                 listener,
                 readiness: Readiness::start_polling(client.clone()),
+                ledger_clock: ledger_clock.clone(),
                 client,
                 directory: directory.clone(),
                 configuration: configuration.clone(),
@@ -85,6 +87,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         let core = GatewayCore::new(node, market.clone(), members)?
             .with_anonymous_key(anonymous_key)
             .with_presence(presence)
+            .with_ledger_clock(ledger_clock.clone())
             .with_venue_lists(VenueLists::open(config.get_venues_file().expect("there is a members file"))?)
             .with_auction_archive(&config.data_directory, config.auction_byte_budget)?;
         Ok(MarketFollower::new(core, market, store, own_key, &seed).with_observer(update_directory))

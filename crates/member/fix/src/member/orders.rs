@@ -206,6 +206,21 @@ impl Member {
         self.orders.unsubmitted.push(nullifier);
     }
 
+    /// Moves the orders that arrived during the catch-up from the host's clock to the ledger's.
+    pub fn correct_receipt_times(&mut self, context: &mut Context) {
+        let lag_ms = context.clock_lag_ms;
+        let new_orders = (self.orders.open.iter())
+            .filter(|(_, open)| lag_ms > 0 && !open.is_restored && !open.is_stale())
+            .map(|(nullifier, open)| (*nullifier, (*open.stored.value).clone()));
+        for (nullifier, mut stored) in new_orders.collect::<Vec<_>>() {
+            if let Some(order) = stored.order.as_mut().filter(|_| stored.phase == Phase::Unacknowledged) {
+                order.received_unix_ms = order.received_unix_ms.map(|received_ms| received_ms + lag_ms);
+                order.lifetime_ms = order.lifetime_ms.map(|lifetime_ms| lifetime_ms.saturating_sub(lag_ms));
+                self.store_order(context, nullifier, stored);
+            }
+        }
+    }
+
     /// An order waits for the member's trade cursor, which must precede its fill. It also waits for the gateway to
     /// catch up, since a call that is repeated until then could start it after its cancellation.
     pub(super) fn submit_orders(&mut self, context: &mut Context) {

@@ -70,7 +70,7 @@ impl Member {
         for (dealer, answer) in answers {
             let body = match (answer, market.get_instrument(&line.instrument)) {
                 (PriceAnswer::Quoted { prices, valid_for_ms, .. }, Some(instrument)) => {
-                    let expiry = UtcTimestamp(context.time.utc.0 + valid_for_ms);
+                    let expiry = UtcTimestamp(context.get_market_time().0 + valid_for_ms);
                     // A terms amount has two signed prices for one rate, and the acceptance states only the rate.
                     let price = instrument.format_price(prices[0]);
                     (order.dealers, order.lines[0].limit_price) =

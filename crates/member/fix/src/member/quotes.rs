@@ -331,7 +331,7 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
             })
         }
     };
-    body.add_field(tag::EXPIRE_TIME, UtcTimestamp(context.time.utc.0 + market.quote_timeout_ms))
+    body.add_field(tag::EXPIRE_TIME, UtcTimestamp(context.get_market_time().0 + market.quote_timeout_ms))
         .add_counterparty(&request.client)
         .add_field(tag::TEXT, &request.reference)
 }

@@ -49,7 +49,7 @@ impl StoredOrder {
         let order = self.order.as_ref().filter(|_| self.phase != Phase::Unacknowledged);
         order.and_then(|order| order.received_unix_ms).map_or(0, |received_ms| {
             (received_ms + get_max_lease_duration_ms(&context.market) + CLOCK_MARGIN_MS)
-                .saturating_sub(context.time.utc.0)
+                .saturating_sub(context.get_market_time().0)
         })
     }
 

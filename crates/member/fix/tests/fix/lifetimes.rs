@@ -288,3 +288,25 @@ fn submit_only_cancellations_while_the_gateway_catches_up() {
     fixture.gateway.is_catching_up = false;
     fixture.expect_messages(&client, &["150=6|11=C0", "150=0|11=A2", "150=6|11=C1"]);
 }
+
+#[test]
+fn date_an_order_by_the_ledger_if_the_host_clock_is_behind() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let (ledger_time, expiry) = (offset_time(&fixture, 15_000), offset_time(&fixture, 75_000));
+    fixture.gateway.is_catching_up = true;
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, &format!("{FX_ORDER}|11=early|126={expiry}"));
+    fixture.expect_messages(&client, &["35=A"]);
+
+    fixture.acceptor.set_clock_lag_ms(15_000);
+    fixture.gateway.is_catching_up = false;
+    fixture.expect_messages(&client, &["150=0|11=early"]);
+    fixture.send_message(&mut client, &format!("{FX_ORDER}|11=late|126={expiry}"));
+    fixture.expect_messages(&client, &["150=0|11=late"]);
+
+    for terms in ["early", "late"].map(|order_id| fixture.gateway.get_terms(order_id)) {
+        assert_eq!((terms.received_unix_ms, terms.lifetime_ms), (Some(ledger_time.0), Some(60_000)));
+    }
+}

@@ -4,6 +4,7 @@
 //! parsing and TLS never delay the core.
 
 mod budget;
+mod clock;
 mod connection;
 mod credentials;
 mod listener;
@@ -15,6 +16,7 @@ mod trades;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use budget::{BudgetExceeded, ByteBudget, Reservation};
+pub use clock::LedgerClock;
 pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Identity};
 pub use listener::Listener;
@@ -69,6 +71,7 @@ pub struct FrontEnd {
     /// It changes before the core emits any event that depends on the change.
     pub directory: watch::Receiver<Directory>,
     pub readiness: Readiness,
+    pub ledger_clock: LedgerClock,
     pub configuration: Arc<Configuration>,
     /// The gateway's locked data directory, in which a front end may keep a subdirectory.
     pub data_directory: PathBuf,

@@ -23,6 +23,7 @@ use crate::{
     dealers::{Dealers, Presence},
     distributions::Distributions,
     event_buffer::EventBuffer,
+    front_end::LedgerClock,
     ledger_clients::LedgerClients,
     orders::Orders,
     payments::Payments,
@@ -42,6 +43,7 @@ pub struct GatewayCore {
     watcher: Watcher,
     reads: Reads,
     ledger_updates: UpdateQueue,
+    ledger_clock: Option<LedgerClock>,
 }
 
 impl GatewayCore {
@@ -89,6 +91,7 @@ impl GatewayCore {
             watcher,
             reads,
             ledger_updates: UpdateQueue::default(),
+            ledger_clock: None,
         })
     }
 
@@ -117,6 +120,10 @@ impl GatewayCore {
     pub(crate) fn with_presence(mut self, presence: Presence) -> Self {
         self.dealers.presence = Some(presence);
         self
+    }
+
+    pub(crate) fn with_ledger_clock(self, ledger_clock: LedgerClock) -> Self {
+        Self { ledger_clock: Some(ledger_clock), ..self }
     }
 
     pub(crate) fn with_venue_lists(mut self, lists: VenueLists) -> Self {
@@ -304,6 +311,11 @@ impl GatewayCore {
             self.queue_ledger_updates(updates);
         }
         self.apply_ledger_updates();
+        if let Some(clock) = self.ledger_clock.as_ref().filter(|_| self.is_ready())
+            && let Some(header) = self.context.ledger.get_header()
+        {
+            clock.record_header(header.wall_time_ms);
+        }
         self.dealers.spawn_verification_jobs(&mut self.context);
         let are_receipts_late =
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
