@@ -7,8 +7,7 @@
 **Cause.** Only a wrong checksum or field syntax counted as garbled.
 
 **Fix.** The acceptor skips to the next frame, whose number reveals the gap. Another FIX version or a BodyLength above
-the limit still ends the session. Text in ISO 8859-1 is still rejected with its tag: the documented encoding is UTF-8,
-and guessing another would alter the text.
+the limit still ends the session.
 
 **Cost.** None measured.
 

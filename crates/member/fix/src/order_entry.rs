@@ -2,7 +2,7 @@
 
 use vireo_gateway::api::{NewOrder, NewOrderLine};
 use vireo_market::{
-    Currency, Date, Instrument, InstrumentKind, MAX_REFERENCE_BYTES, MemberId, ReferenceValue,
+    Currency, Date, Instrument, InstrumentKind, MAX_REFERENCE_BYTES, MemberId, ReferenceValue, parse_amount,
 };
 use vireo_protocol::{
     Mode, Side, check_count,
@@ -67,7 +67,7 @@ pub(crate) fn decode_order(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
         ));
     }
-    let reference = message.find_text(tag::TEXT)?.unwrap_or_default().to_owned();
+    let reference = message.find_free_text(tag::TEXT)?.unwrap_or_default();
     let dealers = decode_counterparties(message, member)?;
     let currency_values = decode_currency_values(message)?;
     // The gateway checks these too, but only after the order has taken space in the log and in memory.
@@ -113,7 +113,7 @@ pub(crate) fn decode_price_request(
     decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
     Ok(NewOrder {
         order_id: message.get_identifier(id_tag)?.to_owned(),
-        reference: message.find_text(tag::TEXT)?.unwrap_or_default().to_owned(),
+        reference: message.find_free_text(tag::TEXT)?.unwrap_or_default(),
         lines: vec![decode_single_line(context, message)?],
         dealers: decode_counterparties(message, member)?,
         mode: Mode::Proven,
@@ -167,7 +167,8 @@ fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLi
     }
     let line = decode_line(instrument, message, &SINGLE_LINE_TAGS)?;
     check_value(message, tag::SETTL_CURRENCY, &[instrument.currency.as_str()])?;
-    if decode_quantity(message, tag::MIN_QTY, instrument)? > Some(line.quantity) {
+    let is_zero = message.find_text(tag::MIN_QTY)?.is_some_and(|text| parse_amount(text, 0) == Ok(0));
+    if !is_zero && decode_quantity(message, tag::MIN_QTY, instrument)? > Some(line.quantity) {
         return Err(create_unsupported_error("tag 110 must not exceed OrderQty (38)"));
     }
     Ok(line)

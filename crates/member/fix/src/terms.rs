@@ -200,8 +200,8 @@ pub(crate) fn decode_counterparties(
     for party in message.list_entries(tag::NO_PARTY_IDS, tag::PARTY_ID)? {
         let role = party.get_number(tag::PARTY_ROLE)?;
         // A member is its own executing firm in the convention of some engines.
-        let is_own_entry =
-            party.get_text(tag::PARTY_ID)? == member.as_str() && !COUNTERPARTY_ROLES[1..].contains(&role);
+        let is_own_entry = party.find_bytes(tag::PARTY_ID)? == Some(member.as_str().as_bytes())
+            && !COUNTERPARTY_ROLES[1..].contains(&role);
         if is_own_entry || INFORMATIONAL_ROLES.contains(&role) {
             continue;
         }

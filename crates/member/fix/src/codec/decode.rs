@@ -156,14 +156,28 @@ impl<'a> Message<'a> {
 
     /// Returns the value of an optional field, which must be UTF-8.
     pub fn find_text(&self, tag: u32) -> Result<Option<&'a str>, FieldError> {
+        let text = self.find_bytes(tag)?.map(str::from_utf8).transpose();
+        text.map_err(|_| FieldError::new(tag, RejectReason::InvalidFormat))
+    }
+
+    /// Returns optional free text, which is UTF-8 or else ISO 8859-1, the default of FIX.
+    pub fn find_free_text(&self, tag: u32) -> Result<Option<String>, FieldError> {
+        let decode_text = |bytes: &[u8]| {
+            String::from_utf8(bytes.to_vec())
+                .unwrap_or_else(|_| bytes.iter().copied().map(char::from).collect())
+        };
+        Ok(self.find_bytes(tag)?.map(decode_text))
+    }
+
+    pub fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldError> {
         let mut values = self.fields.iter().filter(|field| field.0 == tag).map(|field| field.1);
-        let text = match (values.next(), values.next()) {
+        let value = match (values.next(), values.next()) {
             (None, _) => Ok(None),
             (Some(_), Some(_)) => Err(RejectReason::Repeated),
             (Some([]), None) => Err(RejectReason::Empty),
-            (Some(value), None) => str::from_utf8(value).map(Some).map_err(|_| RejectReason::InvalidFormat),
+            (Some(value), None) => Ok(Some(value)),
         };
-        text.map_err(|reason| FieldError { tag, reason })
+        value.map_err(|reason| FieldError { tag, reason })
     }
 
     pub fn get_text(&self, tag: u32) -> Result<&'a str, FieldError> {

@@ -222,7 +222,7 @@ impl Session {
     }
 
     /// Asks for everything from the expected number on, unless an earlier request is still being served.
-    fn request_resend(&mut self, context: &mut Context, seen_sequence: u64) {
+    pub(super) fn request_resend(&mut self, context: &mut Context, seen_sequence: u64) {
         let Some(link) = &mut self.link else { return };
         let (now_ms, expected) = (context.time.monotonic_ms, self.numbers.next_inbound);
         match &mut link.inbound_gap {
@@ -230,7 +230,7 @@ impl Session {
                 *last = seen_sequence.max(*last);
             }
             gap => {
-                *gap = Some((now_ms, seen_sequence));
+                *gap = Some((now_ms, gap.map_or(0, |(_, last)| last).max(seen_sequence)));
                 let body = Body::new(MessageType::ResendRequest)
                     .add_field(tag::BEGIN_SEQ_NO, expected)
                     .add_field(tag::END_SEQ_NO, 0);

@@ -200,6 +200,9 @@ impl Session {
     /// Continues a resend, and runs the timers.
     pub fn advance(&mut self, context: &mut Context) {
         self.continue_resend(context);
+        if self.get_gap_timeout_ms().is_some_and(|timeout_ms| timeout_ms <= context.time.monotonic_ms) {
+            self.request_resend(context, 0);
+        }
         let Some(link) = &self.link else { return };
         let now_ms = context.time.monotonic_ms;
         if link.unwritten_bytes > MAX_UNWRITTEN_BYTES {
@@ -216,7 +219,15 @@ impl Session {
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let link = self.link.as_ref()?;
         let test_request_ms = link.get_test_request_time_ms(self.unconfirmed_count);
-        Some(link.get_timeout_ms().min(test_request_ms).min(link.last_sent_ms + link.heartbeat_ms))
+        let deadline_ms =
+            link.get_timeout_ms().min(test_request_ms).min(link.last_sent_ms + link.heartbeat_ms);
+        Some(deadline_ms.min(self.get_gap_timeout_ms().unwrap_or(u64::MAX)))
+    }
+
+    /// A resend can end before a message that was dropped while it was in progress.
+    fn get_gap_timeout_ms(&self) -> Option<u64> {
+        let (progress_ms, last) = self.link.as_ref()?.inbound_gap?;
+        (self.numbers.next_inbound <= last).then_some(progress_ms + REQUEST_TIMEOUT_MS)
     }
 
     fn set_first_unconfirmed(&mut self, sequence: u64) {

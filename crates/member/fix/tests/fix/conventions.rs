@@ -1,5 +1,6 @@
 //! The market conventions by which an engine names an instrument or states an amount.
 
+use vireo_fix::Input;
 use vireo_gateway::api::Call;
 use vireo_protocol::Side;
 use vireo_prover::testing::BOND_ID;
@@ -8,6 +9,7 @@ use crate::{
     fixture::*,
     gateway::REQUESTED_PRICE,
     quotes::{REQUEST_ID, emit_request},
+    wire::{append_checksum, create_frame},
 };
 
 #[test]
@@ -81,5 +83,30 @@ fn accept_a_cusip_only_if_it_names_the_listed_bond() {
     fixture.expect_messages(&client, &["150=0"]);
     for order_id in ["A", "B", "C", "H"] {
         assert_eq!(fixture.gateway.get_terms(order_id).lines[0].instrument.as_str(), BOND_ID);
+    }
+}
+
+#[test]
+fn accept_free_text_and_a_trader_name_in_iso_8859_1() {
+    let mut fixture = Fixture::new();
+    let client = fixture.start_session(CLIENT);
+    let fields = format!("{FX_ORDER}|11=A1|58=Z~rich|453=1|448=M~ller|452=11");
+    let mut frame = create_frame(&fixture.add_header(&client, 2, &fields));
+    frame.truncate(frame.len() - "10=000|".len());
+    frame.iter_mut().filter(|byte| **byte == b'~').for_each(|byte| *byte = 0xfc);
+
+    fixture.deliver_input(Input::Received(client.connection, append_checksum(frame)));
+
+    fixture.expect_messages(&client, &["150=0"]);
+    assert_eq!(fixture.gateway.get_terms("A1").reference, "Zürich");
+}
+
+#[test]
+fn accept_a_minimum_quantity_of_zero() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for quantity in ["0", "0.00"] {
+        fixture.send_message(&mut client, &format!("{FX_ORDER}|11=A{quantity}|110={quantity}"));
+        fixture.expect_messages(&client, &["150=0"]);
     }
 }

@@ -348,3 +348,17 @@ fn repeat_no_report_that_the_member_has_requested_after_a_restart() {
 
     fixture.expect_messages(&client, &[]);
 }
+
+#[test]
+fn request_again_an_order_that_was_dropped_during_a_resend() {
+    let mut fixture = Fixture::new();
+    let client = fixture.start_session(CLIENT);
+    fixture.send_numbered_message(&client, 3, "35=0");
+    fixture.expect_messages(&client, &["35=2|7=2|16=0"]);
+    fixture.send_numbered_message(&client, 4, &format!("{FX_ORDER}|11=A1"));
+    fixture.send_numbered_message(&client, 2, "35=4|43=Y|123=Y|36=4");
+
+    fixture.advance_time(5_000);
+
+    fixture.expect_messages(&client, &["35=2|7=4|16=0"]);
+}
