@@ -11,4 +11,4 @@
 **Cost.** Eight bytes for each retained report.
 
 **Test.** `count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest` in `crates/member/fix/tests/fix`.
-It checks the count on that input. It has no time limit, so the earlier code passes it too, slowly.
+It checks the count, and compares the thread's CPU time with that of the same requests in the opposite order.

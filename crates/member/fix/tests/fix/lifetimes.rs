@@ -237,13 +237,12 @@ fn end_an_acknowledged_order_that_the_gateway_lacks_only_once_no_disk_can_submit
         confirm_reports(&mut fixture, &mut client);
         fixture.advance_time(13_000);
         fixture.expect_messages(&client, &[]);
+        fixture.advance_time(5_000);
         if is_cancelled {
             // The gateway holds this order's lease, which counts from its arrival.
             assert_eq!(fixture.gateway.get_terms("A1").received_unix_ms, Some(arrival.0));
             fixture.gateway.fail_order("A1", Failure::Cancelled, true);
-            fixture.run_until_idle();
         }
-        fixture.advance_time(5_000);
         fixture.expect_messages(&client, &[if is_cancelled { "150=4|41=A1" } else { "150=8|11=A1" }, "35=1"]);
         check_old_disk(&mut fixture, log);
     }

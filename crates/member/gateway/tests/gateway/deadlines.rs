@@ -1,7 +1,8 @@
 //! Orders end: at their deadlines, on cancellation and under the kill switch, whatever disk the gateway returns with.
 
 use vireo_gateway::api::*;
-use vireo_protocol::Mode;
+use vireo_protocol::{Mode, wire::Envelope};
+use vireo_prover::testing::derive_test_key;
 
 use crate::fixture::*;
 
@@ -193,9 +194,9 @@ fn cancel_a_restored_order_while_the_gateway_catches_up() {
     fixture.set_venues_paused(false);
 
     let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
-    let call_id = fixture.start_call(CLIENT, call);
-    fixture.run_for(10);
-    fixture.calls.remove(&call_id).expect("the gateway has not caught up");
+    let envelope = Envelope::new(get_gateway(CLIENT), &GatewayRequest(vec![(0, call)]));
+    // Unlike the fixture's calls, this one is not repeated after the gateway has caught up.
+    fixture.simulation.send_message(derive_test_key("api"), envelope);
 
     assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
 }

@@ -165,3 +165,24 @@ fn report_a_conflict_when_an_order_is_only_checked() {
     });
     assert_eq!(results, [Ok(()), Err(ErrorCode::Conflict)]);
 }
+
+#[test]
+fn list_each_trade_with_its_order_id_while_some_settlement_nodes_are_ahead() {
+    let mut fixture = Fixture::new_funded(9);
+    fixture.simulation.conditions.message_delay_ms = 1..=80;
+    for index in 0..8 {
+        let (order_id, mut call_ids) = (format!("order-{index}"), Vec::new());
+        fixture.start_order(&create_order(&order_id, MILLION, Mode::Proven));
+        while !fixture.list_order_statuses(&order_id).iter().any(|status| status.is_final()) {
+            let call = Call::ListTradeUpdates { member: parse_member(CLIENT), first_sequence: 0 };
+            call_ids.push(fixture.start_call(CLIENT, call));
+            fixture.run_for(20);
+        }
+
+        for call_id in call_ids {
+            let Ok(Reply::TradeUpdates(page)) = fixture.wait_for_reply(call_id) else { continue };
+            assert!(page.updates.iter().all(|update| update.order_id.is_some()), "{order_id} lacks its id");
+        }
+    }
+    assert_eq!(fixture.count_trades(), 8);
+}
