@@ -189,9 +189,11 @@ fn cancel_a_restored_order_while_the_gateway_catches_up() {
     let mut fixture = Fixture::new_funded(8);
     fixture.set_venues_paused(true);
     fixture.submit_order(&create_long_order("a")).unwrap();
-    fixture.run_for(100);
-    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    // The first attempt expires, and the lease does not.
+    fixture.run_for(8_000);
     fixture.set_venues_paused(false);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
 
     let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
     let envelope = Envelope::new(get_gateway(CLIENT), &GatewayRequest(vec![(0, call)]));
