@@ -7,9 +7,6 @@ Independent model testers showed each on real processes. No fix has been attempt
 | --- | --- | --- |
 | After a restart, a signed quote is reported as `declined`, and trades | Answers are only in memory, and the kill switch declines the repeated request | Report `sent` during the recovery, as for a late answer |
 | After a restart, a `late` request is shown again, and trades | The same | Log the request before reporting `late` |
-| A late rival makes a short-lived best quote expire until its dealer is left out | Expiries count against the winner, and even a short attempt can be held for two quote timeouts | Have all signers watch a short attempt from its start, and count only its expiry |
-| On two paths, a dealer that lists one venue loses | The other venue closes first | Delay a match that contains a decline for one venue |
-| An unaffordable package quote hides an affordable one | The rule stops at the best quote | Filter by funds before ranking |
 | A refused quote never expires if its dealer wins the repeat | The trade suppresses the events of every attempt | Exempt withdrawn quotes |
 | A price request that is repeated after a restart is declined | A dealer's gateway takes one request for each order | Answer equal terms with the first price |
 

@@ -29,6 +29,8 @@ pub enum Unmatched {
     NoTrade,
     /// No quote can trade, and a named dealer did not answer before the quote timeout.
     Timeout,
+    /// The order names two venues, and a dealer has declined to this one only. The other may have a better quote.
+    PathDeclined,
 }
 
 impl_redacted_debug!(Unmatched);
@@ -166,7 +168,16 @@ impl Auction {
     /// Returns what the client is told if the auction has no trade.
     pub fn get_no_match_reason(&self) -> Unmatched {
         let is_answered = self.is_complete() && !self.responses.iter().any(Response::is_timeout);
-        if is_answered { Unmatched::NoTrade } else { Unmatched::Timeout }
+        match (self.is_path_declined(), is_answered) {
+            (true, _) => Unmatched::PathDeclined,
+            (false, true) => Unmatched::NoTrade,
+            (false, false) => Unmatched::Timeout,
+        }
+    }
+
+    fn is_path_declined(&self) -> bool {
+        self.order.get_authorization().venues.len() > 1
+            && self.responses.iter().any(|response| matches!(response, Response::VenueDecline { .. }))
     }
 
     /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.
@@ -176,21 +187,21 @@ impl Auction {
 
     /// Returns the winner and then its rivals, or nothing if there is no winner.
     fn rank_quotes(&self) -> Vec<PricedQuote<'_>> {
-        let (order, quotes) = (&self.order, self.responses.iter().filter_map(Response::as_quote));
-        let mut quotes: Vec<_> = quotes.filter_map(|quote| PricedQuote::new(order, quote)).collect();
-        quotes.sort_by_cached_key(|quote| quote.compute_rank(order));
-        if !quotes.first().is_some_and(|best| best.is_affordable(order)) {
+        if self.is_path_declined() {
             return Vec::new();
         }
+        let (order, quotes) = (&self.order, self.responses.iter().filter_map(Response::as_quote));
+        let mut quotes: Vec<_> = quotes.filter_map(|quote| PricedQuote::new(order, quote)).collect();
         quotes.retain(|quote| quote.is_affordable(order));
+        quotes.sort_by_cached_key(|quote| quote.compute_rank(order));
         quotes
     }
 
     /// Applies the auction rule to an auction that a [`crate::Verifier`] has accepted.
     ///
-    /// Of the quotes that are within every limit and last until `min_quote_expiry_ms`, the best one wins if the
-    /// client's input notes cover it. An exact tie goes to the lowest dealer key. A quote that does not win an auction
-    /// wins none that has the same responses and more.
+    /// Of the quotes that are within every limit and the client's input notes, and last until `min_quote_expiry_ms`,
+    /// the best one wins, unless the result is [`Unmatched::PathDeclined`]. An exact tie goes to the lowest dealer key.
+    /// A quote that does not win an auction wins none that has the same responses and more.
     pub fn select_winner(&self) -> Result<Match<'_>, Unmatched> {
         select_winners(&[self]).remove(0)
     }

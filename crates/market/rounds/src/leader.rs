@@ -142,7 +142,14 @@ impl LeaderSelector {
     }
 
     pub fn suspend_member(&mut self, now_ms: u64, member: usize) {
-        self.members[member].start_suspension(now_ms);
+        self.suspend_member_for(now_ms, member, 0);
+    }
+
+    /// Like [`Self::suspend_member`], but for at least `min_duration_ms`.
+    pub fn suspend_member_for(&mut self, now_ms: u64, member: usize, min_duration_ms: u64) {
+        let state = &mut self.members[member];
+        state.start_suspension(now_ms);
+        state.suspended_until_ms = state.suspended_until_ms.max(now_ms + min_duration_ms);
         self.select_leader(now_ms);
     }
 

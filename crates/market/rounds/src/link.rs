@@ -173,6 +173,10 @@ impl VenueLink {
         self.selector.suspend_member(now_ms, member);
     }
 
+    pub fn suspend_member_for(&mut self, now_ms: u64, member: usize, min_duration_ms: u64) {
+        self.selector.suspend_member_for(now_ms, member, min_duration_ms);
+    }
+
     pub fn handle_disconnect(&mut self, now_ms: u64, member: usize) {
         if !self.selector.is_silent(member) {
             self.selector.record_disconnect(now_ms, member);

@@ -45,6 +45,12 @@ fn list_awaited_pairs<'a>(
     })
 }
 
+/// Returns how much longer the auction can last, and still leave its attempt the time for settlement.
+fn compute_spare_ms(context: &Context, tracked: &TrackedAuction) -> u64 {
+    (tracked.get_order().get_authorization().expiry_ms)
+        .saturating_sub(context.estimate_ledger_time_ms() + SETTLEMENT_RESERVE_MS)
+}
+
 /// Returns whether this member must not close the auction, because a missing response may be due to the outage that
 /// restarted it. A member that has not restarted closes it as a backup. See `journal/gateway-restarts.md`.
 pub(crate) fn is_awaiting_recovery(context: &Context, tracked: &TrackedAuction) -> bool {
@@ -59,17 +65,23 @@ impl DealerRequests {
     /// Asks those of `dealers` that this member has neither asked nor a response of, and gives them the quote timeout.
     pub fn ask_dealers(&mut self, context: &Context, tracked: &mut TrackedAuction, dealers: DealerMask) {
         let timeout_ms = context.now_ms + context.committee.market.quote_timeout_ms;
-        let (mut new_dealers, mut silent_dealers) = (0, 0);
+        let order = tracked.get_order().get_authorization();
+        // The signers' own quote timeout must not prolong a repeated auction that allows no extension.
+        let is_short = order.attempt > 0
+            && compute_spare_ms(context, tracked)
+                < context.committee.market.quote_timeout_ms + 2 * EXTENSION_STEP_MS;
+        let (mut new_dealers, mut watched_dealers) = (0, 0);
         for (mask, pair) in list_awaited_pairs(context, tracked, dealers & !tracked.wait.asked_dealers) {
             new_dealers |= mask;
-            silent_dealers |= if self.gateways.is_likely_down(context.now_ms, &pair) { mask } else { 0 };
+            watched_dealers |=
+                if is_short || self.gateways.is_likely_down(context.now_ms, &pair) { mask } else { 0 };
         }
         if new_dealers != 0 {
             let wait = &mut tracked.wait;
             (wait.timeout_ms, wait.deadline_ms, wait.has_ended) = (timeout_ms, timeout_ms, false);
             wait.asked_dealers |= new_dealers;
             self.queue_requests(context, tracked, new_dealers);
-            self.request_watch(context, tracked, silent_dealers);
+            self.request_watch(context, tracked, watched_dealers);
         }
     }
 
@@ -77,8 +89,7 @@ impl DealerRequests {
     pub fn extend_wait(&mut self, context: &Context, tracked: &mut TrackedAuction) {
         let (now_ms, wait) = (context.now_ms, &tracked.wait);
         let is_first_step = wait.deadline_ms == wait.timeout_ms;
-        let spare_ms = (tracked.get_order().get_authorization().expiry_ms)
-            .saturating_sub(context.estimate_ledger_time_ms() + SETTLEMENT_RESERVE_MS)
+        let spare_ms = compute_spare_ms(context, tracked)
             .min((wait.timeout_ms + MAX_EXTENSION_MS).saturating_sub(now_ms));
         let step_ms = if is_first_step { TRANSIT_MS } else { spare_ms.min(EXTENSION_STEP_MS) };
         // The signers need a quote timeout of their own before the last extension ends.

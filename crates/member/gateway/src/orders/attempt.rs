@@ -47,11 +47,12 @@ pub(super) enum AttemptOutcome {
 impl AttemptOutcome {
     fn get_rank(&self) -> u8 {
         match self {
+            Self::Unmatched { no_match_reason: Unmatched::NoTrade, .. } => 0,
             Self::Unmatched { no_match_reason: Unmatched::Timeout, .. } => 1,
-            Self::Unmatched { .. } => 0,
-            Self::QuoteExpired(_) | Self::Unresponsive => 2,
-            Self::Busy(_) => 3,
-            Self::Invalid => 4,
+            Self::Unmatched { no_match_reason: Unmatched::PathDeclined, .. } => 2,
+            Self::QuoteExpired(_) | Self::Unresponsive => 3,
+            Self::Busy(_) => 4,
+            Self::Invalid => 5,
         }
     }
 }
@@ -145,13 +146,14 @@ impl Attempt {
                     >= DECISION_WEAK_QUORUM
                 {
                     // After a match in time, no dealer has extended the auction, but its coordinator may have
-                    // withheld the batch. It must not spoil the next attempt too.
+                    // withheld the batch. Its suspension outlasts the next attempt, so two such members cannot alternate.
+                    let suspension_ms = context.get_attempt_lifetime_ms();
                     let max_match_ms = self.sent_ms + context.market.quote_timeout_ms + CLOSE_GRACE_MS;
                     let link = context.venues.get_link(sender.venue);
                     if self.matched.is_some_and(|(matched_ms, _)| matched_ms < max_match_ms)
                         && let Some(coordinator) = link.get_coordinator(&self.digest)
                     {
-                        link.suspend_member(context.now_ms, coordinator);
+                        link.suspend_member_for(context.now_ms, coordinator, suspension_ms);
                     }
                     // A dealer sends every venue the same quote.
                     for path in &mut self.paths {

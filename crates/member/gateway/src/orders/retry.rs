@@ -17,8 +17,8 @@ use crate::{
     storage::StoredOrder,
 };
 
-/// Replaces [`MIN_SPOILED_ATTEMPTS`] for a dealer that has traded through this gateway since it started, while the
-/// order has the time.
+/// Replaces [`MIN_SPOILED_ATTEMPTS`] while the order has the time: for expiries, and for the refusals of a dealer that
+/// has traded through this gateway since it started.
 const MAX_SPOILED_ATTEMPTS: u64 = 6;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
@@ -43,10 +43,15 @@ pub(super) struct RetryHistory {
     repeated_quote: Option<(PublicKey, u16)>,
     /// The dealer of each winning quote that the ledger has refused or that has expired.
     spoiling_dealers: Vec<PublicKey>,
+    /// Those of `spoiling_dealers` whose notes were refused. A rival or a leader can cause an expiry.
+    refused_dealers: Vec<PublicKey>,
     /// When the latest of `spoiling_dealers` was added.
     spoiled_ms: u64,
-    /// Whether the next attempt is too short for a venue to extend its auction.
-    pub is_next_attempt_short: bool,
+    /// The dealer whose winning quote expired in the latest attempt. If the next one asks it, it is too short for a
+    /// venue to extend its auction, so that no rival can make that quote expire by responding late.
+    pub expired_dealer: Option<PublicKey>,
+    /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
+    pub is_single_path: bool,
     /// The order's failure unless its last attempt, which asks all dealers, trades.
     deferred_failure: Option<Failure>,
     invalid_count: u32,
@@ -64,8 +69,8 @@ impl RetryHistory {
     }
 
     fn record_spoiled_attempt(&mut self, now_ms: u64, dealer: PublicKey, has_quote_expired: bool) {
-        // A rival may have responded late so that the quote expires. A second expiry would leave `dealer` out.
-        self.is_next_attempt_short = has_quote_expired && !self.spoiling_dealers.contains(&dealer);
+        self.expired_dealer = has_quote_expired.then_some(dealer);
+        self.refused_dealers.extend((!has_quote_expired).then_some(dealer));
         self.spoiling_dealers.push(dealer);
         self.spoiled_ms = now_ms;
     }
@@ -86,8 +91,9 @@ impl RetryHistory {
             return open_dealers.collect();
         }
         let has_attempts_left = |account: &PublicKey| {
-            self.count_spoiled_attempts(account)
-                < if refusals.has_traded(account) { MAX_SPOILED_ATTEMPTS } else { MIN_SPOILED_ATTEMPTS }
+            let refusal_count = self.refused_dealers.iter().filter(|dealer| *dealer == account).count();
+            self.count_spoiled_attempts(account) < MAX_SPOILED_ATTEMPTS
+                && (refusals.has_traded(account) || (refusal_count as u64) < MIN_SPOILED_ATTEMPTS)
         };
         let is_deadline_near = context.estimate_ledger_time_ms() + compute_time_budget_ms(context, 1)
             > stored.lifetime.deadline_ms;
@@ -190,19 +196,15 @@ impl Orders {
             return;
         };
         match outcome {
+            AttemptOutcome::Unmatched { no_match_reason: Unmatched::PathDeclined, .. } => {
+                history.is_single_path = true
+            }
             AttemptOutcome::Unmatched { no_match_reason, was_disrupted } => {
                 let is_timeout = no_match_reason == Unmatched::Timeout;
                 self.admission.count_outcome(context.now_ms, attempt.order.get_authorization().venues[0]);
                 history.date_bound = attempt.order.get_authorization().date_bound;
                 history.disrupted_count += 1;
-                let may_lack_quotes = if is_timeout {
-                    was_disrupted
-                } else {
-                    // A dealer's gateway declines to a venue that asks late, so only the other venue may have its quote.
-                    attempt.order.get_authorization().venues.len() > 1
-                        && context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms
-                };
-                if !may_lack_quotes || history.disrupted_count > MAX_DISRUPTED_RETRIES {
+                if !(is_timeout && was_disrupted) || history.disrupted_count > MAX_DISRUPTED_RETRIES {
                     let failure = history.select_failure(is_timeout);
                     return self.defer_no_match(context, nullifier, failure);
                 }

@@ -58,7 +58,8 @@ impl Orders {
         let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
-        if std::mem::take(&mut open.history.is_next_attempt_short) {
+        let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored);
+        if open.history.expired_dealer.take().is_some_and(|dealer| dealers.contains(&dealer)) {
             expiry_ms =
                 expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);
         }
@@ -90,7 +91,8 @@ impl Orders {
             venues.sort_by_key(|other| *other != venue);
             min_quote_expiry_ms = min_quote_expiry_ms.min(offer_expiry_ms);
         }
-        let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count.into());
+        let path_count = if open.history.is_single_path { 1 } else { path_count.into() };
+        let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count);
         coordinators.iter().for_each(|node| self.admission.count_start(node.venue));
         let lease_end_ms = open.bounds.compute_lease_end_ms(context, &open.stored.order);
         open.inputs = inputs.to_vec();
@@ -108,7 +110,7 @@ impl Orders {
             currency_values: order.currency_values.clone(),
             reference: order.reference.clone(),
             lines: order.lines.iter().zip(&*limits).map(create_line).collect(),
-            dealers: history.list_dealers(context, &self.dealer_refusals, stored),
+            dealers,
             venues: coordinators.iter().map(|node| node.venue).collect(),
             min_quote_expiry_ms,
             is_claim_allowed: order.mode == Mode::Optimistic,

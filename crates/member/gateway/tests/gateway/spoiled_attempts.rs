@@ -1,5 +1,6 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
+mod best_quote;
 mod known_issues;
 mod penalties;
 

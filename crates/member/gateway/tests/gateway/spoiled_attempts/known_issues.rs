@@ -1,48 +1,12 @@
 //! The open bugs of auctions. Each test states the correct behaviour, and is expected to fail.
 
-use std::{cell::RefCell, rc::Rc};
-
 use vireo_gateway::api::*;
 use vireo_market::{Order, messages::ToMember};
-use vireo_protocol::{
-    Mode, Side,
-    wire::{Channel, Envelope},
-};
-use vireo_prover::testing::{FX_ID, derive_test_key};
+use vireo_protocol::{Mode, wire::Envelope};
+use vireo_prover::testing::derive_test_key;
 
-use super::spoil_quotes;
+use super::{best_quote::answer_latest_request, spoil_quotes};
 use crate::fixture::*;
-
-fn wait_for_winner(fixture: &mut Fixture, order_id: &str) -> Option<String> {
-    match fixture.wait_for_state(order_id, OrderStatus::is_final) {
-        OrderState::Traded(trade) => trade.counterparty.map(|member| member.as_str().to_owned()),
-        _ => None,
-    }
-}
-
-#[track_caller]
-fn check_best_dealer_wins(fixture: &mut Fixture, order_id: &str) {
-    assert_eq!(
-        wait_for_winner(fixture, order_id).as_deref(),
-        Some(DEALERS[1]),
-        "the best quote did not trade"
-    );
-}
-
-fn answer_latest_request(fixture: &mut Fixture, dealer: &'static str, prices: &[&str]) -> Reply {
-    let member = parse_member(dealer);
-    let request = fixture.events.iter().rev().find_map(|event| match &event.kind {
-        EventKind::Request(request) if event.member == member => Some(request),
-        _ => None,
-    });
-    let (request, market) = (request.unwrap(), &fixture.network.market);
-    let prices = (request.lines.iter().zip(prices))
-        .map(|(line, price)| market.get_instrument(&line.instrument).unwrap().parse_price(price).unwrap())
-        .collect();
-    fixture
-        .send_call(dealer, Call::Quote { member, request_id: request.request_id, prices, lifetime_ms: None })
-        .unwrap()
-}
 
 /// Sends the request of `order` from one decision node, and returns the reply to an answer after `delay_ms`.
 fn ask_dealer(fixture: &mut Fixture, order: &Order, delay_ms: u64) -> Reply {
@@ -90,83 +54,6 @@ fn sign_no_quote_for_a_late_request_after_a_restart() {
 
     ask_dealer(&mut fixture, &order, 100);
     fixture.run_for(100);
-}
-
-#[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn keep_the_shortest_lived_best_quote_if_a_rival_is_always_late() {
-    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
-    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
-    fixture
-        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
-        .unwrap();
-    let (gateway, messages) = (get_gateway(DEALERS[0]), Rc::new(RefCell::new(Vec::new())));
-    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-    for _ in 0..3 {
-        let delayed_messages = messages.clone();
-        fixture.simulation.set_message_filter(move |sender, envelope| {
-            let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
-            delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
-            !is_delayed
-        });
-        fixture.run_until(|fixture| fixture.count_trades() > 0 || !messages.borrow().is_empty());
-        fixture.run_for(2_050);
-        fixture.simulation.set_message_filter(|_, _| true);
-        messages.take().into_iter().for_each(|message| fixture.simulation.send_message(gateway, message));
-        fixture.run_for(20);
-    }
-
-    check_best_dealer_wins(&mut fixture, "a");
-}
-
-#[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension() {
-    let mut fixture = Fixture::new_funded(2);
-    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
-    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-    fixture.run_for(5_500);
-    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
-
-    check_best_dealer_wins(&mut fixture, "a");
-}
-
-#[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn keep_the_best_quote_of_a_dealer_that_lists_one_of_two_paths() {
-    let mut fixture = Fixture::new_funded(3);
-    fixture.prices.remove(DEALERS[1]);
-    fixture
-        .send_call(DEALERS[1], Call::SetVenues { member: parse_member(DEALERS[1]), venues: vec![1] })
-        .unwrap();
-    fixture.start_order(&NewOrder { path_count: 2, ..create_order("a", MILLION, Mode::Proven) });
-    fixture.run_for(500);
-    answer_latest_request(&mut fixture, DEALERS[1], &["99.5"]);
-
-    check_best_dealer_wins(&mut fixture, "a");
-}
-
-#[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn trade_an_affordable_package_behind_an_unaffordable_one() {
-    let mut fixture = Fixture::new_funded(4);
-    fixture.prices.clear();
-    fixture.deposit_notes(CLIENT, "EUR", &[MILLION]);
-    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "USD", &[20 * MILLION]));
-    let mut order = create_order("a", 10 * MILLION, Mode::Proven);
-    order.lines[0].limit_price = fixture.get_bond().parse_price("120").ok();
-    order.lines.push(NewOrderLine {
-        instrument: FX_ID.parse().unwrap(),
-        side: Side::Sell,
-        quantity: MILLION,
-        limit_price: Some(1),
-    });
-    fixture.submit_order(&order).unwrap();
-    fixture.run_for(200);
-    answer_latest_request(&mut fixture, DEALERS[0], &["115", "3"]);
-    answer_latest_request(&mut fixture, DEALERS[1], &["100", "1.1"]);
-
-    check_best_dealer_wins(&mut fixture, "a");
 }
 
 #[test]
