@@ -186,6 +186,7 @@ impl DecisionCore {
                 };
             }
             ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
+            ToVenue::Price(_) if !context.quotas.admit_price_message(context.now_ms, sender) => return,
             ToVenue::Price(message) => return relay_price(context, sender, message),
             ToVenue::Revoking { order_digest } => {
                 return auctioneer.await_revocation(context, sender, &order_digest);

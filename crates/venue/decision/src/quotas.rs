@@ -5,12 +5,17 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
 use vireo_market::messages::{MAX_FETCHED_DECISIONS, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue};
+use vireo_market::{MAX_RELAYED_PRICE_MESSAGES, PRICE_RELAY_PERIOD_MS};
 use vireo_runtime::{Budget, Budgets};
 
 use crate::peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage};
 
 /// A token is about a microsecond of work, so one peer gets up to about 40% of the core's thread.
 const WORK_BUDGET: Budget = Budget { capacity: 400_000, period_ms: 1_000 };
+/// The recipient of a price message verifies it, so this bounds the work that a relay passes on. It is apart from
+/// [`WORK_BUDGET`], so that answers to other gateways' price requests cannot displace a gateway's quotes.
+const PRICE_BUDGET: Budget =
+    Budget { capacity: MAX_RELAYED_PRICE_MESSAGES, period_ms: PRICE_RELAY_PERIOD_MS };
 const MESSAGE_COST: usize = 4;
 const BYTES_PER_TOKEN: usize = 256;
 const CLAIM_COST: usize = 4;
@@ -34,11 +39,14 @@ const MINOR_SHARE_RATIO: usize = 4;
 
 /// The work that each peer's messages have caused. Past its budget they are dropped undecoded.
 #[derive(Default)]
-pub(crate) struct WorkQuotas(Budgets<PublicKey>);
+pub(crate) struct WorkQuotas {
+    work: Budgets<PublicKey>,
+    price_messages: Budgets<PublicKey>,
+}
 
 impl WorkQuotas {
     pub fn admit_message(&mut self, now_ms: u64, peer: PublicKey, byte_count: usize) -> bool {
-        self.0.try_spend_tokens(
+        self.work.try_spend_tokens(
             now_ms,
             peer,
             WORK_BUDGET,
@@ -46,9 +54,13 @@ impl WorkQuotas {
         )
     }
 
+    pub fn admit_price_message(&mut self, now_ms: u64, peer: PublicKey) -> bool {
+        self.price_messages.try_spend_tokens(now_ms, peer, PRICE_BUDGET, 1)
+    }
+
     pub fn add_cost(&mut self, now_ms: u64, peer: PublicKey, cost: usize) {
         if cost > 0 {
-            self.0.spend_tokens(now_ms, peer, WORK_BUDGET, cost as u64);
+            self.work.spend_tokens(now_ms, peer, WORK_BUDGET, cost as u64);
         }
     }
 }
@@ -69,9 +81,8 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
         ToVenue::FetchDecisions { claims } => {
             (claims.len() <= MAX_FETCHED_DECISIONS).then_some(CLAIM_COST * claims.len())
         }
-        ToVenue::Revoking { .. } => Some(MESSAGE_COST),
-        // The recipient of a price message verifies it, so this also bounds the work that a relay passes on.
-        ToVenue::Certificate(_) | ToVenue::Price(_) => Some(VERIFICATION_COST),
+        ToVenue::Revoking { .. } | ToVenue::Price(_) => Some(MESSAGE_COST),
+        ToVenue::Certificate(_) => Some(VERIFICATION_COST),
     }
 }
 

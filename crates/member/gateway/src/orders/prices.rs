@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::{
-    ACCEPTANCE_MARGIN_MS, MAX_PRICE_LIFETIME_MS, MemberId, PriceContent, PriceMessage, PriceOffer,
-    PriceRequest, RequestLine, messages::ToVenue,
+    ACCEPTANCE_MARGIN_MS, MAX_PRICE_LIFETIME_MS, MAX_RELAYED_PRICE_MESSAGES, MemberId, PRICE_RELAY_PERIOD_MS,
+    PriceContent, PriceMessage, PriceOffer, PriceRequest, RequestLine, find_pair_id, messages::ToVenue,
 };
-use vireo_protocol::{Signed, VenueId, hash_order_tag, limits::VENUE_COMMITTEE_SIZE};
+use vireo_protocol::{Side, Signed, VenueId, hash_order_tag, limits::VENUE_COMMITTEE_SIZE};
+use vireo_runtime::{Budget, Budgets};
 
 use super::{Orders, compute_nullifier, terms::list_open_dealers};
 use crate::{
@@ -27,6 +28,10 @@ const RETENTION_MS: u64 = MAX_PRICE_LIFETIME_MS + 10_000;
 /// The relays that a request tries within the quote timeout: three members of one venue, which include a correct
 /// one, and then a member of the next venue.
 const RELAY_COUNT: usize = 4;
+/// A token is one dealer of one request. The rest of a relay's budget is for the answers of hosted dealers.
+const GATEWAY_BUDGET: Budget =
+    Budget { capacity: MAX_RELAYED_PRICE_MESSAGES * 3 / 4, period_ms: PRICE_RELAY_PERIOD_MS };
+const MEMBER_BUDGET: Budget = Budget { capacity: GATEWAY_BUDGET.capacity / 2, ..GATEWAY_BUDGET };
 
 /// The client, and the tag digest of the order.
 type RequestKey = (AccountIndex, Digest);
@@ -52,6 +57,8 @@ struct OwnRequest {
 pub(crate) struct PriceRequests {
     requests: BTreeMap<RequestKey, OwnRequest>,
     timers: BTreeSet<(u64, RequestKey)>,
+    /// By member, or `None` for the whole gateway.
+    budgets: Budgets<Option<AccountIndex>>,
 }
 
 fn compute_key(context: &Context, account: AccountIndex, order_id: &str) -> RequestKey {
@@ -73,6 +80,14 @@ fn compute_validity_ms(context: &Context, offer: &PriceOffer) -> u64 {
     let remaining_ms =
         offer.expiry_ms.saturating_sub(context.estimate_ledger_time_ms() + ACCEPTANCE_MARGIN_MS);
     remaining_ms.min(MAX_PRICE_LIFETIME_MS)
+}
+
+/// Returns `order` with a limit that no control refuses on each line, since a price request needs no collar.
+fn add_placeholder_limits(mut order: NewOrder) -> NewOrder {
+    for line in order.lines.iter_mut().filter(|line| find_pair_id(&line.instrument).is_none()) {
+        line.limit_price = Some(if line.side == Side::Buy { 1 } else { u64::MAX });
+    }
+    order
 }
 
 impl OwnRequest {
@@ -250,19 +265,33 @@ impl Orders {
             if order.lines.iter().any(|line| line.limit_price.is_some()) {
                 return Err(create_argument_error("a price request takes no limit_price"));
             }
-            if self.check_order(context, account, &order)? != Some(Reply::OrderChecked { is_new: true }) {
+            let limited_order = add_placeholder_limits(order.clone());
+            if self.check_order(context, account, &limited_order)?
+                != Some(Reply::OrderChecked { is_new: true })
+            {
                 return Err(ApiError::new(
                     ErrorCode::Conflict,
                     format!("order_id {:?} already has an order", order.order_id),
                 ));
             }
-            let PriceRequests { requests, timers } = &mut self.price_requests;
+            let PriceRequests { requests, timers, budgets } = &mut self.price_requests;
             let member_request_count =
                 requests.range((account, Digest([0; 32]))..(account + 1, Digest([0; 32]))).count();
             if requests.len() >= MAX_REQUESTS || member_request_count >= MAX_MEMBER_REQUESTS {
                 return Err(ApiError::new(ErrorCode::Overloaded, "there are too many recent price requests"));
             }
-            requests.insert(key, OwnRequest::new(context, key, order.clone()));
+            let limits = [(None, GATEWAY_BUDGET), (Some(account), MEMBER_BUDGET)];
+            if !limits.iter().all(|(owner, budget)| budgets.has_token(context.now_ms, owner, *budget)) {
+                return Err(ApiError::new(
+                    ErrorCode::Overloaded,
+                    "recent price requests name too many dealers",
+                ));
+            }
+            let own = OwnRequest::new(context, key, order.clone());
+            for (owner, budget) in limits {
+                budgets.spend_tokens(context.now_ms, owner, budget, own.dealers.len() as u64);
+            }
+            requests.insert(key, own);
             timers.insert((context.now_ms, key));
         }
         let own = self.price_requests.requests.get_mut(&key).expect("the request was found or inserted");

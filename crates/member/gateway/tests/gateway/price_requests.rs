@@ -1,8 +1,13 @@
 //! Asking for prices, and accepting one or none.
 
+use std::{cell::Cell, rc::Rc};
+
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
-use vireo_market::{PriceContent, messages::ToMember};
+use vireo_market::{
+    Instrument, MarketChange, PriceContent,
+    messages::{ToMember, ToVenue},
+};
 use vireo_protocol::{Mode, Side, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
@@ -189,4 +194,52 @@ fn sign_no_decline_of_an_accepted_price_for_a_request_with_altered_terms() {
     accept_price(&mut fixture, "a", DEALERS[1]).unwrap();
 
     fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn answer_or_refuse_each_request_of_a_burst_to_many_dealers() {
+    let mut fixture = Fixture::new_funded(10);
+    let relayed_counts = Rc::new(Cell::new([0, 0]));
+    let counts = relayed_counts.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        let is_sent = matches!(envelope.decode(), Ok(ToVenue::Price(_)));
+        let is_relayed = matches!(envelope.decode(), Ok(ToMember::Price(_)));
+        counts.update(|[sent, relayed]| [sent + usize::from(is_sent), relayed + usize::from(is_relayed)]);
+        true
+    });
+    let call_ids: Vec<_> = (0..1_024)
+        .map(|index| {
+            let order =
+                NewOrder { dealers: Vec::new(), ..create_order(&index.to_string(), MILLION, Mode::Proven) };
+            fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order })
+        })
+        .collect();
+
+    for call_id in call_ids {
+        match fixture.wait_for_reply(call_id) {
+            Ok(Reply::Prices(report)) => {
+                let answers: Vec<_> = report.answers.into_iter().map(|(_, answer)| answer).collect();
+                assert_eq!(count_quotes(&answers), DEALERS.len());
+            }
+            reply => assert_eq!(reply.unwrap_err().code, ErrorCode::Overloaded),
+        }
+    }
+
+    let [sent_count, relayed_count] = relayed_counts.get();
+    assert_eq!(relayed_count, sent_count);
+}
+
+#[test]
+fn show_prices_for_an_instrument_without_a_reference_price() {
+    let mut fixture = Fixture::new(11);
+    let instrument = Instrument { id: "UNPRICED".parse().unwrap(), ..fixture.get_bond().clone() };
+    let mut order = create_order("a", MILLION, Mode::Proven);
+    order.lines[0].instrument = instrument.id.clone();
+    let change = MarketChange::ListInstrument { instrument, issuer_indexes: Default::default() };
+    crate::changes::change_market(&mut fixture, change);
+
+    let reply = fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+
+    let Ok(Reply::Prices(report)) = reply else { panic!("unexpected reply {reply:?}") };
+    assert!(report.answers.iter().all(|(_, answer)| matches!(answer, PriceAnswer::Quoted { .. })));
 }

@@ -1,0 +1,17 @@
+# Price requests within the limits went unanswered
+
+**Found by** an independent model tester of the trading core. Of 600 requests to 40 dealers, up to 79% of the entries were `unanswered`, and so were another member's.
+
+**Cause.** A gateway sent one message for each dealer without a limit, and a relay dropped those past 2,000 a second. They also spent the budget for that gateway's
+orders and quotes. A dealer's gateway had one budget of declines for all its dealers.
+
+**Fix.** A relay has a separate budget for price messages, with a burst of 10,000. A client's gateway admits a request only if its messages fit into three quarters
+of that, and gives one member half. Otherwise it answers 429.
+
+**Rejected.** Queueing the requests, since a call must return by the quote timeout.
+
+**Cost.** A member can name 3,750 dealers at once, and 750 a second after that.
+
+**Remains.** Several clients' gateways together can need more answers from one dealer's gateway than its relays take. Those entries are `unanswered`.
+
+**Test.** `answer_or_refuse_each_request_of_a_burst_to_many_dealers` in `price_requests.rs`.
