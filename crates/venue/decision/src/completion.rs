@@ -8,6 +8,7 @@ use crate::{
     batch::{BatchEntry, VerifiedBatch},
     committee::MemberIndex,
     drop_copy::Archived,
+    losses::ScheduledReport,
     peer::DealerMask,
 };
 
@@ -24,6 +25,7 @@ pub(crate) enum CompletionKind {
     WatchesVerified { coordinator: MemberIndex, entries: Vec<BatchEntry>, dealer_masks: Vec<DealerMask> },
     Synced { root: Digest },
     CursorSynced,
+    LossesSynced(Vec<ScheduledReport>),
     Defended(DefenceResult),
     Archived(Result<Archived, LogError>),
 }

@@ -19,7 +19,7 @@ use crate::{
     context::Context,
     drop_copy::{DropCopy, PERIOD_MS},
     log_entry::LogEntry,
-    losses::Losses,
+    losses::{Losses, ScheduledReport},
     notices::{report_covers, report_no_matches},
     peer::PeerMessage,
     store::Store,
@@ -69,6 +69,9 @@ impl Endorser {
                 }
                 Ok(LogEntry::DropCopy { period, trades }) => {
                     endorser.drop_copy.add_trades(period, trades.into_owned())
+                }
+                Ok(LogEntry::Losses(losses)) => {
+                    losses.iter().for_each(|loss| endorser.losses.record_loss(*loss))
                 }
                 Ok(LogEntry::DisputeCursor(sequence)) => dispute_sequence = sequence,
                 _ => return Err(StartError::InvalidLogEntry { entry_index }),
@@ -124,11 +127,7 @@ impl Endorser {
             self.fetch_timers.insert((context.now_ms + FIRST_FETCH_DELAY_MS, root));
         }
         report_covers(context, &self.store, &auctions);
-        for (index, verified) in auctions.iter().enumerate() {
-            let winners = self.store.list_winners(verified.order_digest);
-            let report_ms = report_times_ms.get(index).copied().unwrap_or(0);
-            self.losses.schedule_reports(&context.committee, verified, &winners, report_ms);
-        }
+        self.log_losses(context, &auctions, report_times_ms);
         let matched_auctions =
             auctions.into_iter().filter(|verified| verified.outcome.is_ok()).map(|verified| verified.auction);
         let expiry_ms = context.now_ms + context.committee.get_auction_retention_ms();
@@ -137,6 +136,31 @@ impl Endorser {
             Some(waiters) => drop(waiters.insert(id)),
             None => self.send_endorsement(context, id, &root),
         }
+    }
+
+    fn log_losses(&mut self, context: &mut Context, auctions: &[VerifiedAuction], report_times_ms: &[u64]) {
+        let (mut losses, mut reports) = (Vec::new(), Vec::new());
+        for (index, verified) in auctions.iter().enumerate() {
+            let winners = self.store.list_winners(verified.order_digest);
+            let report_ms = report_times_ms.get(index).copied().unwrap_or(0);
+            losses.extend(self.losses.record_auction(
+                &context.committee,
+                verified,
+                &winners,
+                report_ms,
+                &mut reports,
+            ));
+        }
+        let Some(retention_ms) = losses.iter().map(|loss| loss.expiry_ms).max() else {
+            return self.losses.schedule_reports(reports);
+        };
+        context.disputes.record_retention(retention_ms);
+        let on_synced = Completion(CompletionKind::LossesSynced(reports));
+        context.effects.append_entry(encode(&LogEntry::Losses(losses.into())), retention_ms, Some(on_synced));
+    }
+
+    pub fn handle_synced_losses(&mut self, reports: Vec<ScheduledReport>) {
+        self.losses.schedule_reports(reports);
     }
 
     pub fn handle_synced_batch(&mut self, context: &mut Context, root: Digest) {

@@ -8,7 +8,7 @@ use vireo_market::messages::QuotedPrices;
 use vireo_protocol::{Decision, DecisionCertificate};
 use vireo_prover::RankingWitness;
 
-use crate::{batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms};
+use crate::{batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms, losses::Loss};
 
 /// The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,8 @@ pub(crate) enum LogEntry<'a> {
         period: u64,
         trades: Cow<'a, [TradeTerms]>,
     } = 6,
+    /// Precedes the reports of these losses.
+    Losses(Cow<'a, [Loss]>) = 8,
 }
 
 /// A trade of a batch with discriminant 4, which has no currency values and no padding.

@@ -3,12 +3,14 @@
 //! A venue can certify one order twice, with different responses, so one certificate does not show that a quote has
 //! lost. Five members' reports do: they leave too few signers for a decision in which it wins. The restriction costs
 //! no progress, since a member signs only auctions that include every response which it has signed before.
+//! A loss is synced before it is reported, so the restriction also holds after a restart.
 //!
 //! Reports wait until an auction without a winner would have been signed too, so that neither their time nor their
 //! grouping into messages shows whether the order matched. See `journal/loss-reports.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Response, messages::ToMember};
@@ -22,7 +24,17 @@ const MAX_REMEMBERED_ORDERS: usize = 1 << 20;
 const REPORT_INTERVAL_MS: u64 = 200;
 
 /// ((gateway, whether the quote is late instead of lost), (order digest, dealer))
-type Reports = Vec<((PublicKey, bool), (Digest, PublicKey))>;
+type Report = ((PublicKey, bool), (Digest, PublicKey));
+/// (due time, report)
+pub(crate) type ScheduledReport = (u64, Report);
+
+/// The losing quotes of one auction.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Loss {
+    order_digest: Digest,
+    pub expiry_ms: u64,
+    dealer_mask: u64,
+}
 
 /// The quotes that this member has reported as lost, until their orders expire.
 #[derive(Default)]
@@ -32,7 +44,7 @@ pub(crate) struct Losses {
     /// (ledger time, order digest), in order of insertion. A late expiry delays the removal of those behind it.
     expiries: VecDeque<(u64, Digest)>,
     /// By the time at which they are due.
-    unsent_reports: BTreeMap<u64, Reports>,
+    unsent_reports: BTreeMap<u64, Vec<Report>>,
 }
 
 impl Losses {
@@ -68,46 +80,56 @@ impl Losses {
         }
     }
 
-    /// Returns `false`, and records nothing, at [`MAX_REMEMBERED_ORDERS`].
-    fn record_loss(&mut self, verified: &VerifiedAuction, dealer: &PublicKey) -> bool {
-        if self.dealer_masks.len() >= MAX_REMEMBERED_ORDERS {
-            return false;
-        }
-        *self.dealer_masks.entry(verified.order_digest).or_insert_with(|| {
-            self.expiries
-                .push_back((verified.auction.order.get_authorization().expiry_ms, verified.order_digest));
+    pub fn record_loss(&mut self, Loss { order_digest, expiry_ms, dealer_mask }: Loss) {
+        *self.dealer_masks.entry(order_digest).or_insert_with(|| {
+            self.expiries.push_back((expiry_ms, order_digest));
             0
-        }) |= compute_dealer_mask(&verified.auction.order, dealer);
-        true
+        }) |= dealer_mask;
     }
 
-    /// Schedules the reports of the losing and the missing quotes of an auction that this member endorses.
+    /// Records the losing quotes of an auction that this member endorses, and appends the reports of those and of the
+    /// missing quotes to `reports`. The returned loss must be synced before [`Self::schedule_reports`] gets them.
     ///
     /// `winners` has the winner of each decision that it has signed for the order, this one included.
-    pub fn schedule_reports(
+    pub fn record_auction(
         &mut self,
         committee: &Committee,
         verified: &VerifiedAuction,
         winners: &[PublicKey],
         report_ms: u64,
-    ) {
+        reports: &mut Vec<ScheduledReport>,
+    ) -> Option<Loss> {
         let VerifiedAuction { order_digest, auction, .. } = verified;
-        let mut responses = auction.responses.iter().peekable();
+        let (mut responses, mut dealer_mask) = (auction.responses.iter().peekable(), 0);
         for dealer in &auction.order.terms.dealers {
             let response = responses.next_if(|response| response.get_dealer() == dealer);
             let is_reported = !winners.contains(dealer)
                 && match response {
-                    Some(Response::Quote(_)) => self.record_loss(verified, dealer),
+                    Some(Response::Quote(_)) => self.dealer_masks.len() < MAX_REMEMBERED_ORDERS,
                     Some(
                         Response::Decline { .. } | Response::Timeout { .. } | Response::VenueDecline { .. },
                     ) => false,
                     None => true,
                 };
-            if is_reported && let Some(gateway) = committee.find_gateway(dealer) {
-                let reports =
-                    self.unsent_reports.entry(report_ms.next_multiple_of(REPORT_INTERVAL_MS)).or_default();
-                reports.push(((gateway, response.is_none()), (*order_digest, *dealer)));
+            if is_reported && response.is_some() {
+                dealer_mask |= compute_dealer_mask(&auction.order, dealer);
             }
+            if is_reported && let Some(gateway) = committee.find_gateway(dealer) {
+                reports.push((report_ms, ((gateway, response.is_none()), (*order_digest, *dealer))));
+            }
+        }
+        let expiry_ms = auction.order.get_authorization().expiry_ms;
+        (dealer_mask != 0)
+            .then_some(Loss { order_digest: *order_digest, expiry_ms, dealer_mask })
+            .inspect(|loss| self.record_loss(*loss))
+    }
+
+    pub fn schedule_reports(&mut self, reports: Vec<ScheduledReport>) {
+        for (report_ms, report) in reports {
+            self.unsent_reports
+                .entry(report_ms.next_multiple_of(REPORT_INTERVAL_MS))
+                .or_default()
+                .push(report);
         }
     }
 }

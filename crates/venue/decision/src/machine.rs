@@ -285,6 +285,7 @@ impl DecisionCore {
                 }
             }
             CompletionKind::Synced { root } => endorser.handle_synced_batch(context, root),
+            CompletionKind::LossesSynced(reports) => endorser.handle_synced_losses(reports),
             CompletionKind::CursorSynced => {}
             CompletionKind::Archived(result) => {
                 endorser.drop_copy.handle_archived(result, &mut context.effects)
