@@ -124,3 +124,58 @@ fn fund_a_quote_at_the_same_time_whatever_its_amount() {
         assert_eq!(times_ms, [times_ms[0]; 4], "{note_count} notes");
     }
 }
+
+/// Returns the input count of a quote for `amounts` while `lease_count` other leases are open on the first asset.
+fn fund_busy_quote(lease_count: u64, note_counts: &[u64], amounts: &[u64]) -> Option<usize> {
+    let assets: Vec<_> = (0..note_counts.len()).map(|index| AssetId([index as u8; 16])).collect();
+    let (mut allocator, mut groups) = (Allocator::default(), 0..);
+    let mut add_notes = |allocator: &mut Allocator<u8>, asset, amounts: Vec<u64>| {
+        for (amount, group) in amounts.into_iter().zip(&mut groups) {
+            allocator.apply_change(NoteChange::Added { asset, group, amount });
+        }
+    };
+    (0..lease_count).for_each(|seed| _ = allocator.lease_notes(0, &assets[..1], 1_000, seed));
+    for (asset, count) in assets.iter().zip(note_counts) {
+        add_notes(&mut allocator, *asset, vec![HOLDING / count; *count as usize]);
+    }
+    let needs: Vec<_> =
+        assets.iter().zip(amounts).map(|(asset, amount)| Need::new(*asset, *amount)).collect();
+    let lease = allocator.lease_notes(0, &assets, 1_000, 0);
+    allocator.request_on_lease(0, &needs, lease).unwrap();
+    for now_ms in (0..MAX_QUOTE_WAIT_MS).step_by(80) {
+        allocator.lease_notes(now_ms, &assets[..1], 1_000, now_ms);
+        for allocation in allocator.advance(now_ms) {
+            if let Allocation::Split { asset, inputs, amounts } = allocation {
+                inputs
+                    .into_iter()
+                    .for_each(|group| allocator.apply_change(NoteChange::Removed { asset, group }));
+                add_notes(&mut allocator, asset, amounts);
+                allocator.finish_split(asset);
+            }
+        }
+    }
+    allocator.share_notes(MAX_QUOTE_WAIT_MS, 0).ok().map(|inputs| inputs.len())
+}
+
+#[test]
+fn give_one_asset_of_a_package_the_inputs_that_the_others_do_not_need() {
+    let (mut note_counts, mut amounts) = (vec![6; 41], vec![HOLDING / 100; 41]);
+    (note_counts[0], amounts[0]) = (256, HOLDING / 2);
+
+    let input_count = fund_busy_quote(100, &note_counts, &amounts).expect("the quote has no inputs");
+
+    assert!(input_count <= MAX_INPUT_NOTES);
+}
+
+#[test]
+fn merge_the_surplus_notes_of_a_busy_pool() {
+    assert!(fund_busy_quote(24, &[3_072], &[HOLDING]).is_some());
+}
+
+#[test]
+#[should_panic(expected = "the leases need more notes than a quote can spend")]
+fn sell_a_whole_holding_while_thousands_of_leases_are_open() {
+    let input_count = fund_busy_quote(2_000, &[3_072], &[HOLDING]);
+
+    assert!(input_count.is_some(), "the leases need more notes than a quote can spend");
+}

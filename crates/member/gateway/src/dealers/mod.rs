@@ -63,6 +63,8 @@ struct Answer {
     prices: Vec<u64>,
     /// The expiry of the quote, which is no later than that of the request.
     expiry_ms: u64,
+    /// When the dealer's quote was accepted.
+    quoted_ms: u64,
     /// `None` until the dealer's first call, valid or not.
     lease: Option<LeaseId>,
     /// Whether the allocator has the quote, with inputs or waiting for them.
@@ -117,7 +119,8 @@ pub(crate) struct Dealers {
     digests: DigestIndex<OrderAlias>,
     /// The open requests of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
-    /// The quotes that hold notes before they are matched, by the arrival of their requests.
+    /// The quotes that hold notes before they are matched, by the arrival of their requests or, if they were sent
+    /// after the quote timeout, by one quote timeout before that.
     exclusive_quotes: BTreeSet<(u64, Digest, AccountIndex)>,
     expiries: BTreeSet<(u64, Digest)>,
     /// The quotes that expire before their requests.
@@ -145,10 +148,15 @@ impl Answer {
     }
 
     fn send_response(&self, context: &mut Context, order_digest: Digest, peers: &[PublicKey]) {
-        if let Some(response) = &self.response {
-            peers
-                .iter()
-                .for_each(|peer| context.venues.queue_response(*peer, order_digest, response.clone()));
+        let Some(response) = &self.response else { return };
+        for &peer in peers {
+            // The dealer may have excluded the venue since it asked.
+            match context.venues.find_node(&peer) {
+                Some(node) if !context.is_venue_trusted(self.dealer, node.venue) => {
+                    requests::send_decline(context, peer, node.venue, order_digest, self.dealer)
+                }
+                _ => context.venues.queue_response(peer, order_digest, response.clone()),
+            }
         }
     }
 }

@@ -25,6 +25,8 @@ const MAX_QUOTES_PER_JOB: usize = 128;
 const INVALID_PRICE: u64 = 0;
 /// How often a quote that is past its share time checks whether a split has ended.
 const SPLIT_POLL_MS: u64 = 10;
+/// A venue stops waiting for a response once the attempt has 3 s left, so a quote stops waiting a little earlier.
+const MIN_EXTENDED_LIFETIME_MS: u64 = 3_300;
 
 pub(super) struct UnsignedQuote {
     dealer: AccountIndex,
@@ -171,7 +173,7 @@ impl Dealers {
             context.accounts.update_allocator(dealer).request_on_lease(Holder::Quote(digest), &needs, lease);
         let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
         (answer.state, answer.prices, answer.expiry_ms) = (Some(QuoteState::Waiting), prices, expiry_ms);
-        answer.has_reservation = true;
+        (answer.has_reservation, answer.quoted_ms) = (true, context.now_ms);
         match reservation {
             Ok(()) => {
                 self.share_times.insert((share_ms, digest, dealer));
@@ -321,7 +323,17 @@ impl Dealers {
         inputs: &[GroupId],
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
+        if !answer.reports.iter().any(|reports| context.is_venue_trusted(dealer, reports.venue)) {
+            self.release_notes(context, digest, dealer);
+            return self.decline_request(context, digest, dealer, DeclineReason::Dealer);
+        }
         let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
+        let received_ms = self.requests[digest].received_ms;
+        if self.exclusive_quotes.remove(&(received_ms, *digest, dealer)) {
+            let start_ms = received_ms.max(context.now_ms.saturating_sub(context.market.quote_timeout_ms));
+            self.exclusive_quotes.insert((start_ms, *digest, dealer));
+            context.accounts.update_allocator(dealer).cancel_exclusive_requests(Holder::Quote(*digest));
+        }
         let account = &context.accounts[dealer];
         let (keys, funding) = (account.keys.clone(), account.create_funding(inputs));
         let memo_salt = order_alias.create_memo_salt(&mut context.rng);
@@ -373,20 +385,25 @@ impl Dealers {
 
     /// Sends the waiting quote on shared notes, unless a collision makes it wait longer.
     ///
-    /// A repeated quote waits for its exclusive notes up to the quote timeout. A quote that needs those of others
-    /// waits until the auctions that were open at its request have ended.
+    /// A repeated quote waits for its exclusive notes, also beyond the quote timeout. It stops early if their splits
+    /// have not started within one quote timeout of the dealer's answer. A quote that needs the exclusive notes of
+    /// others waits until the auctions that were open at its request have ended.
     fn share_notes(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
         let (now_ms, received_ms) = (context.now_ms, self.requests[digest].received_ms);
         let timeout_ms = received_ms + context.market.quote_timeout_ms;
-        let is_exclusive =
-            now_ms < timeout_ms && self.exclusive_quotes.contains(&(received_ms, *digest, dealer));
-        let min_expiry_ms = context.estimate_ledger_time_ms() + MIN_QUOTE_MARGIN_MS;
-        let is_deferred = (now_ms < timeout_ms
-            && self.has_related_answer(digest, dealer, Answer::is_match_pending))
-            || (now_ms <= timeout_ms + OUTCOME_GRACE_MS
-                && self.find_answer(digest, dealer).is_some_and(|answer| answer.expiry_ms > min_expiry_ms)
-                && self.admit_restricted_needs(context, digest, dealer));
-        let (funds, holder) = (context.accounts.update_funds(dealer), Holder::Quote(*digest));
+        let Some(&mut Answer { expiry_ms, quoted_ms, .. }) = self.find_answer(digest, dealer) else { return };
+        let (ledger_time_ms, holder) = (context.estimate_ledger_time_ms(), Holder::Quote(*digest));
+        let is_within_grace =
+            now_ms <= timeout_ms + OUTCOME_GRACE_MS && expiry_ms > ledger_time_ms + MIN_QUOTE_MARGIN_MS;
+        let is_extended = is_within_grace
+            && self.requests[digest].expiry_ms > ledger_time_ms + MIN_EXTENDED_LIFETIME_MS
+            && (now_ms < quoted_ms + context.market.quote_timeout_ms
+                || context.accounts[dealer].get_funds().allocator.has_started_exclusive_splits(holder));
+        let can_wait = now_ms < timeout_ms || is_extended;
+        let is_exclusive = can_wait && self.exclusive_quotes.contains(&(received_ms, *digest, dealer));
+        let is_deferred = (can_wait && self.has_related_answer(digest, dealer, Answer::is_match_pending))
+            || (is_within_grace && self.admit_restricted_needs(context, digest, dealer));
+        let funds = context.accounts.update_funds(dealer);
         if !(is_deferred || (is_exclusive && funds.allocator.is_waiting_for_exclusive_notes(holder))) {
             match funds.allocator.share_notes(now_ms, holder) {
                 Ok(inputs) if is_exclusive && !funds.are_on_ledger(&inputs) => {}

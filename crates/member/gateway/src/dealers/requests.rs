@@ -56,7 +56,7 @@ pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
 }
 
 /// Declines to one decision node of `venue`, and stores nothing. No other venue accepts the decline.
-fn send_decline(
+pub(super) fn send_decline(
     context: &mut Context,
     node: PublicKey,
     venue: VenueId,
@@ -257,6 +257,7 @@ impl Dealers {
                 is_wait_reported: false,
                 prices: Vec::new(),
                 expiry_ms: open.expiry_ms,
+                quoted_ms: 0,
                 lease: None,
                 has_reservation: false,
                 has_collided: false,

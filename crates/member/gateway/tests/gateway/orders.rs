@@ -135,8 +135,8 @@ fn settle_a_package_on_two_paths_once() {
     assert_eq!(fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_))).count(), 2);
 }
 
-#[test]
-fn serve_a_burst_from_single_notes_at_the_best_quote() {
+/// Returns the network after a burst of orders for 78% of the best dealer's holding, all of which it must win.
+fn serve_burst() -> Fixture {
     const ORDER_COUNT: u64 = 12;
     let mut fixture = Fixture::new_funded(9);
     let order_ids: Vec<_> = (0..ORDER_COUNT).map(|index| index.to_string()).collect();
@@ -147,7 +147,20 @@ fn serve_a_burst_from_single_notes_at_the_best_quote() {
 
     order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
     assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [78 * MILLION / 10, 0, 0, 0]);
-    // The burst needs 78% of the holding, so quotes exceed their leased notes and can collide. A retry must not.
+    fixture
+}
+
+#[test]
+#[should_panic(expected = "the quotes of the burst collide")]
+fn refuse_no_instruction_of_a_burst_on_single_notes() {
+    assert_eq!(serve_burst().count_refusals(), 0, "the quotes of the burst collide");
+}
+
+#[test]
+fn serve_a_burst_from_single_notes_at_the_best_quote() {
+    let fixture = serve_burst();
+
+    // First quotes exceed their leased notes and can collide. A retry must not.
     assert_eq!(
         fixture.count_events(|event| matches!(event, Event::InstructionRefused { attempt: 1.., .. })),
         0

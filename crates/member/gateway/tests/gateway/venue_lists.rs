@@ -20,6 +20,32 @@ pub fn set_venues(
     fixture.send_call(member, call).map_err(|error| error.code)
 }
 
+impl Fixture {
+    /// Quotes `prices` for the latest request that `dealer` was shown, or declines it if they are empty.
+    pub fn answer_latest_request(
+        &mut self,
+        dealer: &'static str,
+        prices: &[&str],
+    ) -> Result<Reply, ErrorCode> {
+        let member = parse_member(dealer);
+        let request = self.events.iter().rev().find_map(|event| match &event.kind {
+            EventKind::Request(request) if event.member == member => Some(request),
+            _ => None,
+        });
+        let (QuoteRequest { request_id, lines, .. }, market) =
+            (request.unwrap().clone(), &self.network.market);
+        let prices: Vec<_> = (lines.iter().zip(prices))
+            .map(|(line, price)| market.get_instrument(&line.instrument).unwrap().parse_price(price).unwrap())
+            .collect();
+        let call = if prices.is_empty() {
+            Call::Decline { member, request_id }
+        } else {
+            Call::Quote { member, request_id, prices, lifetime_ms: None }
+        };
+        self.send_call(dealer, call).map_err(|error| error.code)
+    }
+}
+
 /// Returns how many trades another venue can compute from the notes that it saw before and after them.
 fn count_exposed_trades(mut fixture: Fixture) -> usize {
     for index in 0..8 {
@@ -119,4 +145,37 @@ fn refuse_a_decline_that_the_dealer_gave_to_another_venue() {
     fixture.simulation.send_message(gateway, envelope);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn send_no_quote_to_a_venue_that_the_dealer_has_excluded_since_the_request() {
+    for (path_count, expected_state) in
+        [(1, QuoteState::Declined(DeclineReason::Dealer)), (2, QuoteState::Sent)]
+    {
+        let mut fixture = Fixture::new_funded(5);
+        set_venues(&mut fixture, CLIENT, &[0, 1][..path_count]).unwrap();
+        fixture.prices.remove(DEALERS[1]);
+        let (gateway, nodes) =
+            (get_gateway(DEALERS[1]), fixture.network.configuration.venues[0].decision_nodes);
+        let order = NewOrder { path_count: path_count as u8, ..create_order("a", MILLION, Mode::Proven) };
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(100);
+        set_venues(&mut fixture, DEALERS[1], &[1]).unwrap();
+        let quoted_venues = Rc::new(Cell::new([false; 2]));
+        let recorded_venues = quoted_venues.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            if let (true, Ok(ToVenue::Responses(responses))) = (*sender == gateway, envelope.decode()) {
+                let mut venues = recorded_venues.get();
+                venues[usize::from(!nodes.contains(&envelope.peer))] |= responses[0].1.as_quote().is_some();
+                recorded_venues.set(venues);
+            }
+            true
+        });
+
+        let reply = fixture.answer_latest_request(DEALERS[1], &["99.5"]);
+        fixture.wait_for_state("a", OrderStatus::is_final);
+
+        assert_eq!(reply, Ok(Reply::Quote(expected_state)));
+        assert_eq!(quoted_venues.get(), [false, path_count == 2]);
+    }
 }

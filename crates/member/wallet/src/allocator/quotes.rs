@@ -75,6 +75,24 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         })
     }
 
+    /// Returns whether the split for each exclusive note of `holder` has started.
+    pub fn has_started_exclusive_splits(&self, holder: H) -> bool {
+        self.reservations.get(&holder).is_some_and(|Reservation { ticket, parts, .. }| {
+            parts.iter().all(|(need, _)| self.pools[&need.asset].has_started_exclusive_split(*ticket))
+        })
+    }
+
+    /// Withdraws the requests of `holder` for exclusive notes that it lacks, whose splits could spend its inputs.
+    pub fn cancel_exclusive_requests(&mut self, holder: H) {
+        let Some(Reservation { ticket, parts, .. }) = self.reservations.get(&holder) else { return };
+        for (need, _) in parts {
+            let pool = self.pools.entry(need.asset).or_default();
+            if pool.find_exclusive_note(*ticket).is_none() {
+                pool.release_exclusive_note(*ticket);
+            }
+        }
+    }
+
     /// Returns each need of `holder` that exclusive notes of other quotes restrict, with the total that remains for it.
     pub fn list_restricted_needs(&self, holder: H) -> Vec<(Need, u128)> {
         let Some(Reservation { ticket, parts, .. }) = self.reservations.get(&holder) else {
@@ -133,19 +151,29 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         LeaseId { ticket, seed, .. }: LeaseId,
     ) -> Result<Vec<GroupId>, Shortfall> {
         let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
-        let max_input_count = get_max_input_count(reservation.parts.len());
-        let select_part = |&(need, _): &(Need, _)| {
-            let pool = &self.pools[&need.asset];
-            let amount = pool.cap_amount(need.amount);
-            if amount < need.minimum {
-                return Err(Shortfall::Insufficient);
+        let mut parts: Vec<_> = reservation.parts.iter().map(|(need, _)| (*need, Vec::new())).collect();
+        let (mut unfunded_count, mut available_count) = (parts.len(), MAX_INPUT_NOTES);
+        // Each round divides the inputs that remain equally among the assets that have none yet.
+        while let Some(max_input_count) = available_count.checked_div(unfunded_count) {
+            let previous_count = unfunded_count;
+            for (need, inputs) in parts.iter_mut().filter(|(_, inputs)| inputs.is_empty()) {
+                let pool = &self.pools[&need.asset];
+                let amount = pool.cap_amount(need.amount);
+                if amount < need.minimum {
+                    return Err(Shortfall::Insufficient);
+                }
+                *inputs = (pool.find_exclusive_note(ticket).map(|group| vec![group]))
+                    .or_else(|| pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count))
+                    .or_else(|| pool.notes.select_shared(amount, max_input_count))
+                    .unwrap_or_default();
+                unfunded_count -= usize::from(!inputs.is_empty());
+                available_count = available_count.saturating_sub(inputs.len());
             }
-            let inputs = (pool.find_exclusive_note(ticket).map(|group| vec![group]))
-                .or_else(|| pool.select_quote_inputs(now_ms, (ticket, seed), amount, max_input_count))
-                .or_else(|| pool.notes.select_shared(amount, max_input_count));
-            Ok((need, inputs.ok_or(Shortfall::Reserved)?))
-        };
-        reservation.parts = reservation.parts.iter().map(select_part).collect::<Result<_, _>>()?;
+            if unfunded_count == previous_count {
+                return Err(Shortfall::Reserved);
+            }
+        }
+        reservation.parts = parts;
         Ok(reservation.list_inputs())
     }
 }

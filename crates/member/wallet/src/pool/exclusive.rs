@@ -41,6 +41,10 @@ impl<H: Copy> NotePool<H> {
         self.exclusive_notes.get(&ticket)?.get_group()
     }
 
+    pub fn has_started_exclusive_split(&self, ticket: u64) -> bool {
+        self.exclusive_notes.get(&ticket).is_some_and(|note| note.state != ExclusiveState::Waiting)
+    }
+
     /// Returns the total of the notes that any quote can select, or `None` if no note is exclusive.
     pub fn compute_shared_total(&self) -> Option<u128> {
         let groups: Vec<_> = self.exclusive_notes.values().filter_map(ExclusiveNote::get_group).collect();

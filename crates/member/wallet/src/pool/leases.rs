@@ -27,6 +27,8 @@ const TOTAL_TO_LEASED_RATIO: usize = 8;
 const MIN_SPLIT_LEASES: usize = 3;
 /// With this many open leases, one waits for the split in progress and leaves large notes for the next split.
 const MIN_BUSY_LEASES: usize = 8;
+/// A busy pool with at most this many notes does not merge, since a package's other assets seldom need more inputs.
+const MIN_BUSY_MERGE_NOTES: usize = 512;
 /// A pool keeps one useful note free for this many open leases.
 const LEASES_PER_SPARE_NOTE: usize = 2;
 /// The leases of this period, which is about the duration of a split, give the current rate of requests.
@@ -176,23 +178,30 @@ impl<H: Copy> NotePool<H> {
         oldest.map(|entry| self.notes.release(&entry.remove().inputs, HELD_WEIGHT)).is_some()
     }
 
-    /// Merges the smallest notes of a quiet pool if one quote could not spend them all. Returns whether to wait for that.
+    /// Merges the smallest notes if one quote could not spend them all. Returns whether to wait for that.
+    ///
+    /// A busy pool keeps the notes that its next leases need, and those leases do not wait.
     fn merge_surplus_notes(&mut self, request: &LeaseRequest, outcomes: &mut Vec<PoolOutcome<H>>) -> bool {
-        let free_count = self.notes.get_free_count();
-        if free_count < request.max_input_count || self.leases.open_count >= MIN_BUSY_LEASES {
-            return false;
+        let (free_count, is_busy) = (self.notes.get_free_count(), self.leases.open_count >= MIN_BUSY_LEASES);
+        let (has_surplus, kept_count) = if is_busy {
+            let max_count = request.max_input_count.max(MIN_BUSY_MERGE_NOTES);
+            let demand_count = self.leases.waiting.len() + 2 * self.leases.compute_spare_count();
+            let has_surplus = self.notes.get_count() > max_count && free_count > 2 * demand_count;
+            (has_surplus, demand_count.max((max_count / 2).saturating_sub(self.notes.get_held_count())))
+        } else {
+            (free_count >= request.max_input_count, request.max_input_count / 2)
+        };
+        if !has_surplus || self.split_inputs.is_some() {
+            return has_surplus && !is_busy;
         }
-        if self.split_inputs.is_some() {
-            return true;
-        }
-        let input_count = free_count - request.max_input_count / 2;
+        let input_count = free_count.saturating_sub(kept_count);
         let notes = self.notes.list_free_range(0, u64::MAX).take(input_count);
         let inputs = collect_inputs(notes, u64::MAX);
         let is_mergeable = inputs.len() > 1;
         if is_mergeable {
             self.start_split(inputs, &[], 1, outcomes);
         }
-        is_mergeable
+        is_mergeable && !is_busy
     }
 
     /// Splits large free notes if the useful ones are too few for the waiting leases and some spares.

@@ -1,8 +1,10 @@
 //! Nothing that another member or an operator does makes a gateway exclude a correct member.
 
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+
 use vireo_gateway::api::*;
 use vireo_market::MarketChange;
-use vireo_protocol::{Event, Mode};
+use vireo_protocol::{Event, Mode, rpc::LedgerRequest, wire::Envelope};
 use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::*;
@@ -18,6 +20,17 @@ fn check_best_quote_wins(fixture: &mut Fixture) {
     fixture.prices.insert(DEALERS[0], "99.75");
     fixture.submit_order(&create_order("last", MILLION / 10, Mode::Proven)).unwrap();
     fixture.wait_for_settlement("last", DEALERS[1]);
+}
+
+fn withhold_submissions(fixture: &mut Fixture) -> Rc<RefCell<Vec<Envelope>>> {
+    let (gateway, submissions) = (get_gateway(DEALERS[1]), Rc::new(RefCell::new(Vec::new())));
+    let withheld_submissions = submissions.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_withheld = *sender == gateway && matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)));
+        withheld_submissions.borrow_mut().extend(is_withheld.then(|| envelope.clone()));
+        !is_withheld
+    });
+    submissions
 }
 
 #[test]
@@ -53,6 +66,53 @@ fn refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding() {
         let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., .. });
         assert!(fixture.count_refusals() > 0);
         assert_eq!(fixture.count_events(is_repeated), 0, "interval_ms {interval_ms}");
+    }
+}
+
+#[test]
+fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout() {
+    for delay_ms in [850, 900, 950] {
+        let mut fixture = Fixture::new_funded(8);
+        fixture.deposit_notes(CLIENT, "USD", &[3 * MILLION; 4]);
+        fixture.prices.remove(DEALERS[1]);
+        let (member, price) = (parse_member(DEALERS[1]), fixture.get_bond().parse_price("99.5").unwrap());
+        for index in 0..4 {
+            let order = create_order(&index.to_string(), 9 * MILLION / 4, Mode::Proven);
+            fixture.start_order(&NewOrder { dealers: vec![member.clone()], ..order });
+        }
+
+        let (mut event_count, mut due_requests) = (0, VecDeque::new());
+        let mut submissions = withhold_submissions(&mut fixture);
+        for time_ms in (0..10_000).step_by(5) {
+            // The dealer's splits reach the ledger up to 300 ms late.
+            if time_ms % 300 == 0 {
+                super::deliver_submissions(&mut fixture, submissions.take());
+                submissions = withhold_submissions(&mut fixture);
+            }
+            fixture.run_for(5);
+            for event in &fixture.events[std::mem::replace(&mut event_count, fixture.events.len())..] {
+                if let EventKind::Request(request) = &event.kind {
+                    due_requests.push_back((time_ms + delay_ms, request.request_id));
+                }
+            }
+            while let Some((_, request_id)) = due_requests.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
+                let call = Call::Quote {
+                    member: member.clone(),
+                    request_id,
+                    prices: vec![price],
+                    lifetime_ms: None,
+                };
+                fixture.start_call(DEALERS[1], call);
+            }
+        }
+
+        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., .. });
+        assert!(fixture.count_refusals() > 0);
+        assert_eq!(
+            (fixture.count_trades(), fixture.count_events(is_repeated)),
+            (4, 0),
+            "delay_ms {delay_ms}"
+        );
     }
 }
 

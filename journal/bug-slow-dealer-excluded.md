@@ -1,0 +1,15 @@
+# A dealer that answered late within the quote timeout was excluded
+
+**Found by** an independent model tester of the engine. A dealer that answered after 900 of 1,000 ms was left out after 6 to 11 bursts.
+
+**Cause.** A repeated quote stopped waiting for its exclusive notes at the quote timeout, although their split starts only at the dealer's answer. It then went out on
+shared notes, which its own split could spend, and that refusal counted against the dealer.
+
+**Fix.** It waits for up to 1.5 s beyond the quote timeout, within the venue's extension. It stops earlier only if its splits have not started one quote timeout after the
+answer. A quote that leaves without exclusive notes withdraws its request for them.
+
+**Cost.** Such an auction closes later.
+
+**Remains.** If a split takes longer than that wait, the quote can still be refused and count against its dealer.
+
+**Test.** `refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout` in `spoiled_attempts/penalties.rs`.
