@@ -51,7 +51,6 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
     };
     let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;
-    acceptor.set_catching_up(true);
     let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
     let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
     let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);

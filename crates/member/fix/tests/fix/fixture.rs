@@ -93,6 +93,9 @@ impl Fixture {
             max_events_per_burst: MAX_EVENTS_PER_BURST,
         };
         let (calls, unsynced_commands, log, output, open_connections) = Default::default();
+        let mut acceptor = Acceptor::new(config.clone(), &[]).unwrap();
+        acceptor.set_catching_up(false);
+        acceptor.set_reconnection_period(false);
         Self {
             gateway,
             time: Time { monotonic_ms: 0, utc: UtcTimestamp(START_TIME_MS) },
@@ -102,7 +105,7 @@ impl Fixture {
             output,
             open_connections,
             is_writable: true,
-            acceptor: Acceptor::new(config.clone(), &[]).unwrap(),
+            acceptor,
             config,
             last_connection: 0,
         }
@@ -121,7 +124,6 @@ impl Fixture {
         self.gateway.drop_events();
         let entries: Vec<_> = self.log.iter().map(|(_, entry)| entry.clone()).collect();
         self.acceptor = Acceptor::new(self.config.clone(), &entries).unwrap();
-        self.acceptor.set_catching_up(true);
         self.advance_acceptor();
     }
 

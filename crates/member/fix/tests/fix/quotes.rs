@@ -200,3 +200,16 @@ fn forward_a_request_that_precedes_the_logon_after_a_restart() {
         fixture.expect_messages(&dealer, &["35=A", "35=R"]);
     }
 }
+
+#[test]
+fn forward_a_request_from_the_catch_up_of_a_gateway_with_an_open_order() {
+    let mut fixture = Fixture::new();
+    let (mut client, mut dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
+    fixture.submit_order(&mut client, "A1");
+    fixture.restart_process();
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+
+    fixture.log_on(&mut dealer, "");
+
+    fixture.expect_messages(&dealer, &["35=A", "35=R"]);
+}
