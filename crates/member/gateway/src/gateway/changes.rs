@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::Market;
 use vireo_market_sync::MarketCore;
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, Event, PaymentKind};
 use vireo_runtime::Effects;
 
 use super::GatewayCore;
@@ -30,6 +30,15 @@ impl MarketCore for GatewayCore {
     }
 }
 
+/// Returns whether `update` is a payment whose asset or sender `market` lacks.
+fn is_unlisted_payment(market: &Market, update: &LedgerUpdate) -> bool {
+    let LedgerUpdate::Receipt { receipt, .. } = update else { return false };
+    let Event::PaymentApplied(effects) = receipt.get_event() else { return false };
+    let mut outputs = effects.payouts.iter().flat_map(|payout| &payout.outputs);
+    outputs.any(|output| market.get_asset(&output.asset).is_none())
+        || (effects.kind == PaymentKind::Transfer && market.get_member_by_account(&effects.sender).is_none())
+}
+
 impl GatewayCore {
     pub(super) fn apply_configuration(&mut self) {
         let context = &mut self.context;
@@ -40,11 +49,16 @@ impl GatewayCore {
     }
 
     /// After a start, receipts may name instruments and members of a market update that the gateway lacks, so
-    /// they wait for it. A gateway that has caught up once needs no such update: it signed every new trade.
-    /// It applies receipts until the wallets' histories, which restore the holdings at a late roll, reach their limit.
+    /// they wait for it. A gateway that has caught up once signed every new trade, but no incoming payment.
+    /// It applies receipts until one is such a payment, or until the wallets' histories, which restore the holdings at
+    /// a late roll, reach their limit.
     pub(super) fn is_waiting_for_update(&self) -> bool {
-        (self.context.complete.is_none() || self.distributions.is_history_full())
-            && self.context.market.is_behind(&self.context.configuration)
+        let Self { context, distributions, watcher, ledger_updates, .. } = self;
+        (context.complete.is_none()
+            || distributions.is_history_full()
+            || watcher.is_reading_ahead
+            || ledger_updates.iter().any(|update| is_unlisted_payment(&context.market, update)))
+            && context.market.is_behind(&context.configuration)
     }
 
     /// Receipts wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.

@@ -31,6 +31,10 @@ impl UpdateQueue {
         self.updates.retain(|(_, update)| is_retained(update));
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &LedgerUpdate> {
+        self.updates.iter().map(|(_, update)| update)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.updates.is_empty()
     }

@@ -214,6 +214,30 @@ fn trade_for_an_admitted_member_in_a_listed_instrument_and_restore_both_after_a_
 }
 
 #[test]
+fn report_a_deposit_of_a_new_asset_only_once_the_gateway_has_its_listing() {
+    let mut fixture = Fixture::new_funded(2);
+    let mut instrument = fixture.get_bond().clone();
+    instrument.id = "NEW".parse().unwrap();
+    withhold_updates(&mut fixture, vec![get_gateway(CLIENT)]);
+    change_market(&mut fixture, MarketChange::ListInstrument { instrument, issuer_indexes: [].into() });
+    fixture.events.clear();
+    let count_payments = |fixture: &Fixture| {
+        fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Payment { .. })).count()
+    };
+
+    fixture.network.create_funding(CLIENT, vec![(fixture.network.get_asset_id("NEW"), MILLION)]);
+    let deposit = fixture.network.deposits.pop().unwrap();
+    assert_eq!(fixture.committee.submit(&Submission::Payment(deposit)), SubmitStatus::Stored);
+    fixture.run_for(2_000);
+
+    assert_eq!(count_payments(&fixture), 0);
+    withhold_updates(&mut fixture, Vec::new());
+    assert_eq!(fixture.get_balance(CLIENT, "NEW"), [MILLION, 0, 0, 0]);
+    fixture.run_for(100);
+    assert_eq!(count_payments(&fixture), 1);
+}
+
+#[test]
 fn settle_the_claim_of_a_suspended_client_and_refuse_its_orders_until_it_is_reinstated() {
     let mut fixture = Fixture::new_funded(3);
     fixture.submit_order(&create_order("pending", MILLION, Mode::Optimistic)).unwrap();
