@@ -17,7 +17,7 @@ use crate::{
     codec::{Body, Header, Message, MessageType, find_frame_length, find_garbled_length, tag},
     context::Context,
     instruments::Instruments,
-    member::{Member, RETRY_DELAY_MS},
+    member::{Member, MemberRecords, RETRY_DELAY_MS},
     storage::LogWriter,
 };
 
@@ -74,6 +74,7 @@ pub struct Acceptor {
     credentials: Arc<Credentials>,
     members: Vec<Member>,
     member_indexes: HashMap<MemberId, usize>,
+    unhosted_members: BTreeMap<MemberId, MemberRecords>,
     connections: HashMap<ConnectionId, Connection>,
     timers: BTreeSet<(u64, Timer)>,
     /// The members that have had an input since the last [`Acceptor::advance`].
@@ -90,22 +91,12 @@ impl Acceptor {
     pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
         let AcceptorConfig { network_id, market, credentials, generation_bytes, max_events_per_burst } =
             config;
-        let identities = credentials.list_identities();
-        let mut members: Vec<_> = identities
-            .iter()
-            .enumerate()
-            .map(|(index, identity)| Member::new(index, identity.clone()))
-            .collect();
-        let member_indexes: HashMap<_, _> =
-            identities.iter().map(|identity| identity.member.clone()).zip(0..).collect();
-        let mut changed_members = BTreeSet::new();
+        let mut unhosted_members = BTreeMap::new();
         let log = LogWriter::recover(network_id, generation_bytes, entries, |member, change, generation| {
-            if let Some(&index) = member_indexes.get(member) {
-                changed_members.insert(index);
-                Member::restore_change(&mut members[index], change, generation);
-            }
+            let records =
+                unhosted_members.entry(member.clone()).or_insert_with(|| MemberRecords::new(member));
+            records.restore_change(change, generation);
         })?;
-        members.iter_mut().for_each(Member::finish_restoring);
         let context = Context {
             time: Time::default(),
             clock_lag_ms: 0,
@@ -131,31 +122,40 @@ impl Acceptor {
             retry_ms: None,
             active_members: BTreeSet::new(),
         };
-        let (connections, timers) = Default::default();
-        Ok(Self {
+        let (members, member_indexes, connections, timers, changed_members) = Default::default();
+        let mut acceptor = Self {
             context,
             credentials,
             members,
             member_indexes,
+            unhosted_members,
             connections,
             timers,
             changed_members,
             events,
             has_reply: false,
             early_effects: Effects::default(),
-        })
+        };
+        acceptor.add_members();
+        Ok(acceptor)
+    }
+
+    fn add_members(&mut self) {
+        for identity in self.credentials.list_identities() {
+            self.member_indexes.entry(identity.member.clone()).or_insert_with(|| {
+                let (index, records) = (self.members.len(), self.unhosted_members.remove(&identity.member));
+                self.changed_members.extend(records.is_some().then_some(index));
+                self.members.push(Member::new(index, identity.clone(), records));
+                index
+            });
+        }
     }
 
     /// Continues under a later market, and opens a session for each newly hosted member.
     pub fn set_directory(&mut self, Directory { market, credentials }: Directory) {
-        for identity in credentials.list_identities() {
-            self.member_indexes.entry(identity.member.clone()).or_insert_with(|| {
-                self.members.push(Member::new(self.members.len(), identity.clone()));
-                self.members.len() - 1
-            });
-        }
         self.context.instruments = Instruments::new(&market);
         (self.context.market, self.credentials) = (market, credentials);
+        self.add_members();
     }
 
     /// While the gateway catches up, terms that its market does not allow are refused only provisionally.
@@ -240,6 +240,10 @@ impl Acceptor {
         if let Some(first_generation) = log.start_generation() {
             for member in &mut self.members {
                 member.renew_records(log, first_generation);
+                log.flush_entry(Vec::new(), &mut effects.log_commands);
+            }
+            for (member, records) in &mut self.unhosted_members {
+                records.renew_records(log, member, first_generation);
                 log.flush_entry(Vec::new(), &mut effects.log_commands);
             }
             log.delete_generations(first_generation, &mut effects.log_commands);

@@ -47,25 +47,16 @@ pub(crate) struct Member {
     pub deadline_ms: Option<u64>,
 }
 
-impl Member {
-    pub fn new(index: usize, identity: Arc<Identity>) -> Self {
-        let (session, (orders, trades, requests)) =
-            (Session::new(identity.member.clone()), Default::default());
-        Self {
-            index,
-            identity,
-            session,
-            orders,
-            trades,
-            requests,
-            open_call_count: 0,
-            session_guard: None,
-            deadline_ms: None,
-        }
-    }
+/// What the log holds of a member, which the gateway may not host until it has fetched the member's admission.
+pub(crate) struct MemberRecords {
+    session: Session,
+    orders: Orders,
+    trades: Trades,
+}
 
-    pub fn get_id(&self) -> &MemberId {
-        &self.identity.member
+impl MemberRecords {
+    pub fn new(member: &MemberId) -> Self {
+        Self { session: Session::new(member.clone()), orders: Orders::default(), trades: Trades::default() }
     }
 
     pub fn restore_change(&mut self, change: LogRecord, generation: u64) {
@@ -91,10 +82,35 @@ impl Member {
         }
     }
 
-    /// A logged cancellation must reach the gateway before that resumes its order.
-    pub fn finish_restoring(&mut self) {
-        self.session.finish_restoring();
-        self.orders.require_submission();
+    pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
+        self.session.renew_records(log, first_generation);
+        self.orders.renew_records(log, member, first_generation);
+        self.trades.renew_records(log, member, first_generation);
+    }
+}
+
+impl Member {
+    pub fn new(index: usize, identity: Arc<Identity>, records: Option<MemberRecords>) -> Self {
+        let MemberRecords { mut session, mut orders, trades } =
+            records.unwrap_or_else(|| MemberRecords::new(&identity.member));
+        session.finish_restoring();
+        // A logged cancellation must reach the gateway before that resumes its order.
+        orders.require_submission();
+        Self {
+            index,
+            identity,
+            session,
+            orders,
+            trades,
+            requests: Requests::default(),
+            open_call_count: 0,
+            session_guard: None,
+            deadline_ms: None,
+        }
+    }
+
+    pub fn get_id(&self) -> &MemberId {
+        &self.identity.member
     }
 
     /// Logs again each record that must outlive the generations below `first_generation`.

@@ -39,6 +39,13 @@ pub fn parse_member(name: &str) -> MemberId {
     name.parse().unwrap()
 }
 
+fn create_hosted_member(name: &str) -> HostedMember {
+    HostedMember {
+        token_hashes: vec![hash_token(&format!("token-{name}"))],
+        ..HostedMember::new(parse_member(name), derive_test_secret(name), Vec::new())
+    }
+}
+
 /// A member's end of a session.
 pub struct Peer {
     pub member: &'static str,
@@ -70,10 +77,7 @@ impl Fixture {
 
     pub fn with_generation_bytes(generation_bytes: usize) -> Self {
         let network = TestNetwork::new(create_genesis_spec(Parameters::default()));
-        let members = [CLIENT, OTHER_CLIENT, DEALER].map(|name| HostedMember {
-            token_hashes: vec![hash_token(&format!("token-{name}"))],
-            ..HostedMember::new(parse_member(name), derive_test_secret(name), Vec::new())
-        });
+        let members = [CLIENT, OTHER_CLIENT, DEALER].map(create_hosted_member);
         let credentials = Arc::new(
             Credentials::new(
                 &network.market,
@@ -125,6 +129,15 @@ impl Fixture {
         let entries: Vec<_> = self.log.iter().map(|(_, entry)| entry.clone()).collect();
         self.acceptor = Acceptor::new(self.config.clone(), &entries).unwrap();
         self.advance_acceptor();
+    }
+
+    /// Restarts with a gateway that hosts only [`OTHER_CLIENT`] until the next [`Self::change_market`].
+    pub fn restart_before_admissions(&mut self) {
+        let members = MembersFile::new(vec![create_hosted_member(OTHER_CLIENT)], Vec::new());
+        let credentials = Credentials::new(&self.config.market, &members, &Default::default()).unwrap();
+        let all_credentials = std::mem::replace(&mut self.config.credentials, Arc::new(credentials));
+        self.restart_process();
+        self.config.credentials = all_credentials;
     }
 
     pub fn deliver_input(&mut self, input: Input) {

@@ -382,3 +382,20 @@ fn request_again_an_order_that_was_dropped_during_a_resend() {
 
     fixture.expect_messages(&client, &["35=2|7=4|16=0"]);
 }
+
+#[test]
+fn keep_the_session_of_a_member_whose_admission_the_gateway_has_yet_to_fetch() {
+    let mut fixture = Fixture::with_generation_bytes(500);
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.restart_before_admissions();
+    let mut other_client = fixture.start_session(OTHER_CLIENT);
+    exchange_heartbeats(&mut fixture, &mut other_client, 100);
+    fixture.restart_before_admissions();
+    fixture.gateway.start_trade("A1", "99.5");
+
+    fixture.change_market(|_| {});
+    fixture.log_on(&mut client, "");
+
+    fixture.expect_messages(&client, &["35=A|34=3", "150=F|11=A1"]);
+}
