@@ -62,6 +62,11 @@ pub(crate) enum Purpose {
         subject: Subject,
         rejection: Option<(OrderRejectReason, String)>,
     },
+    /// Reads the status for the OrderCancelReject of `cancellation_id`.
+    Cancellation {
+        order_id: String,
+        cancellation_id: String,
+    },
     Quote {
         request_id: Digest,
         quote_id: String,

@@ -12,6 +12,13 @@ use crate::{
     finished::Fingerprint,
 };
 
+impl NewOrder {
+    /// Returns whether the gateway takes `other` for a repetition of this order.
+    pub fn has_equal_terms(&self, other: &Self) -> bool {
+        compute_fingerprint(self) == compute_fingerprint(other)
+    }
+}
+
 /// Covers every term of `order`, but not the sequence of its dealers.
 pub(crate) fn compute_fingerprint(order: &NewOrder) -> Fingerprint {
     let mut order = order.clone();

@@ -1,11 +1,12 @@
 //! OrderCancelRequests. One is logged with its order, whose submissions become cancellations from then on.
 
+use vireo_gateway::api::{ApiError, Call, ErrorCode, OrderState, Reply};
 use vireo_protocol::Nullifier;
 
-use super::{Member, StoredOrder};
+use super::{Member, StoredOrder, stored_order::Phase};
 use crate::{
     codec::{Body, FieldError, Message, MessageType, tag},
-    context::Context,
+    context::{Context, Purpose},
     reports::Status,
 };
 
@@ -57,7 +58,16 @@ impl Member {
                 create_reject(Status::Rejected, CancelRejectReason::UnknownOrder)
             }
             Some(stored) if stored.cancellation_id.as_deref() == Some(cancellation_id) => {
-                stored.create_status(context, nullifier)
+                self.request_status(context, stored.create_subject(), order_id, None);
+                return Ok(());
+            }
+            // An unacknowledged order may have ended long ago, which only the gateway knows.
+            Some(StoredOrder { phase: Phase::Unacknowledged, cancellation_id: Some(_), .. }) => {
+                let (order_id, cancellation_id) = (order_id.to_owned(), cancellation_id.to_owned());
+                let call =
+                    Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
+                self.start_call(context, Purpose::Cancellation { order_id, cancellation_id }, call);
+                return Ok(());
             }
             Some(stored) if stored.cancellation_id.is_some() => {
                 create_reject(stored.get_status().0, CancelRejectReason::AlreadyPending)
@@ -75,6 +85,33 @@ impl Member {
         };
         self.session.send_report(context, report, false);
         Ok(())
+    }
+
+    /// Answers an OrderCancelRequest that arrived while another was in progress.
+    pub(super) fn handle_cancellation_reply(
+        &mut self,
+        context: &mut Context,
+        order_id: &str,
+        cancellation_id: &str,
+        reply: Result<Reply, ApiError>,
+    ) {
+        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
+        let has_terms = self.orders.get_order(&nullifier).is_some_and(|stored| stored.order.is_some());
+        let (status, reason) = match reply {
+            Ok(Reply::Order(report)) => match report.status.state {
+                OrderState::Traded(trade) => {
+                    (Status::from_trade(&trade, trade.stage), CancelRejectReason::TooLate)
+                }
+                OrderState::Failed { is_final: true, .. } => (Status::Canceled, CancelRejectReason::TooLate),
+                _ => (Status::PendingCancel, CancelRejectReason::AlreadyPending),
+            },
+            Err(ApiError { code: ErrorCode::NotFound, .. }) if !has_terms => {
+                (Status::Rejected, CancelRejectReason::UnknownOrder)
+            }
+            _ => (Status::PendingCancel, CancelRejectReason::AlreadyPending),
+        };
+        let report = create_cancel_reject(nullifier, order_id, cancellation_id, status, reason);
+        self.session.send_report(context, report, false);
     }
 
     /// Answers the OrderCancelRequest, if any, of an order that has ended in `status` without it.

@@ -189,6 +189,9 @@ impl Member {
             Purpose::Original { order_id, subject, rejection } => {
                 self.handle_original_reply(context, &order_id, subject, rejection, reply)
             }
+            Purpose::Cancellation { order_id, cancellation_id } => {
+                self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)
+            }
             Purpose::Quote { request_id, quote_id, is_copy } => {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
             }

@@ -151,7 +151,7 @@ impl Member {
                 original.map_or((reason, text), |_| create_conflict()),
             ),
         };
-        let has_terms = original.zip(order.clone()).is_some_and(|(stored, order)| stored.has_terms(order));
+        let has_terms = original.zip(order.as_ref()).is_some_and(|(stored, order)| stored.has_terms(order));
         let (rejection, subject) = ((!has_terms).then_some(rejection), Subject::from_message(message));
         // An unacknowledged order may itself conflict with an earlier one, which only the gateway knows.
         match order.filter(|_| original.is_none_or(|stored| stored.phase == Phase::Unacknowledged)) {
@@ -441,7 +441,7 @@ impl Member {
     }
 
     /// An unacknowledged order may repeat one that has ended, which only the gateway knows.
-    fn request_status(
+    pub(super) fn request_status(
         &mut self,
         context: &mut Context,
         subject: Subject,

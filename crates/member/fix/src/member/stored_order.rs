@@ -58,11 +58,8 @@ impl StoredOrder {
         self.cancellation_id.is_some() || self.phase == Phase::Failing(Failure::Refused)
     }
 
-    /// The times of an order differ with each of its copies, and are no terms.
-    pub(super) fn has_terms(&self, copy: NewOrder) -> bool {
-        self.order.as_ref().is_some_and(|order @ &NewOrder { lifetime_ms, received_unix_ms, .. }| {
-            *order == NewOrder { lifetime_ms, received_unix_ms, ..copy }
-        })
+    pub(super) fn has_terms(&self, copy: &NewOrder) -> bool {
+        self.order.as_ref().is_some_and(|order| order.has_equal_terms(copy))
     }
 
     pub(super) fn create_reporter<'a>(
@@ -70,8 +67,11 @@ impl StoredOrder {
         context: &'a Context,
         nullifier: Nullifier,
     ) -> OrderReporter<'a> {
-        let subject = self.order.as_ref().map_or_else(Subject::create_undisclosed, Subject::from_order);
-        OrderReporter::new(context, nullifier, &self.order_id, subject)
+        OrderReporter::new(context, nullifier, &self.order_id, self.create_subject())
+    }
+
+    pub(super) fn create_subject(&self) -> Subject {
+        self.order.as_ref().map_or_else(Subject::create_undisclosed, Subject::from_order)
     }
 
     /// The gateway may know more, but a status must not overtake the reports that are still to come.

@@ -172,3 +172,28 @@ fn answer_a_stale_copy_of_an_expired_order_with_its_outcome() {
 
     fixture.expect_messages(&client, &["150=4|58=expired|97=Y"]);
 }
+
+#[test]
+fn report_a_settled_order_as_filled_to_each_of_several_cancellations() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    settle_order(&mut fixture, &mut client, &format!("{FX_ORDER}|11=A1"));
+
+    for cancellation_id in ["C1", "C1", "C2"] {
+        fixture.send_message(&mut client, &format!("35=F|11={cancellation_id}|41=A1"));
+    }
+
+    fixture.expect_messages(&client, &["150=I|39=2", "35=9|11=C2|39=2|102=0", "35=9|11=C1|39=2|102=0"]);
+}
+
+#[test]
+fn take_an_order_with_its_dealers_in_another_sequence_for_a_copy() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for (first, second, report) in [("dealer-0", "dealer-1", "150=0"), ("dealer-1", "dealer-0", "150=I|39=0")]
+    {
+        let order = format!("{FX_ORDER}|11=A1|453=2|448={first}|452=35|448={second}|452=35");
+        fixture.send_message(&mut client, &order);
+        fixture.expect_messages(&client, &[report]);
+    }
+}
