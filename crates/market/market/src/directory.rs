@@ -259,6 +259,24 @@ impl Market {
             .find(|&accrued| principal.checked_add_signed(accrued) == Some(cash))
     }
 
+    /// Returns the terms under which a trade that the ledger accepted at `ledger_time_ms` has its `accrued` interest.
+    /// No later update changes the result.
+    pub fn find_traded_terms<'a>(
+        &'a self,
+        instrument: &'a Instrument,
+        ledger_time_ms: u64,
+        (quantity, settlement_date, accrued): (u64, Date, i64),
+    ) -> &'a Instrument {
+        let superseded = self.history.superseded_terms.get(&instrument.id).map_or(&[][..], Vec::as_slice);
+        let (earlier, later) =
+            superseded.split_at(superseded.partition_point(|terms| terms.superseded_at_ms < ledger_time_ms));
+        let in_force = later.first().map_or(instrument, |terms| &terms.instrument);
+        // An attempt that was signed before an update can execute after it.
+        (std::iter::once(in_force).chain(earlier.iter().rev().map(|terms| &terms.instrument)))
+            .find(|terms| terms.compute_accrued(quantity, settlement_date) == Ok(accrued))
+            .unwrap_or(in_force)
+    }
+
     pub fn get_line_assets(&self, id: &InstrumentId, side: Side) -> Option<LineAssets> {
         self.listings.get(id).map(|&(_, traded_asset, cash_asset)| LineAssets {
             side,

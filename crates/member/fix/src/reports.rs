@@ -370,12 +370,21 @@ impl TradeReporter<'_> {
     fn add_terms(&self, body: Body, &Amounts { line, .. }: &Amounts) -> Body {
         let instrument =
             self.market.get_instrument(&line.instrument).expect("list_amounts found the instrument");
+        let accepted_ms = self.trade.status.accepted.ledger_time_ms;
+        let instrument = (self.market).find_traded_terms(
+            instrument,
+            accepted_ms,
+            (line.quantity, line.settlement_date, line.accrued),
+        );
         let body = (self.trade.status.counterparty.iter().fold(body, Body::add_counterparty))
             .add_instrument(self.market, SINGLE_TAGS, &line.instrument)
             .add_field(tag::SIDE, format_side(get_own_side(&self.trade.status, line)))
             .add_field(tag::CURRENCY, get_dealt_currency(instrument))
             .add_field(tag::TRANSACT_TIME, self.time)
-            .add_field(tag::TRADE_DATE, format_date(self.market.get_trade_date(self.trade.trade_time.0)))
+            .add_field(
+                tag::TRADE_DATE,
+                format_date(self.market.get_block_date(self.trade.trade_time.0, accepted_ms)),
+            )
             .add_field(tag::SETTL_DATE, format_date(line.settlement_date))
             .add_field(tag::GROSS_TRADE_AMT, instrument.format_cash(line.principal))
             .add_field(tag::NET_MONEY, instrument.format_cash(line.cash));

@@ -118,7 +118,11 @@ impl Fixture {
     pub fn change_market(&mut self, change: impl FnOnce(&mut MarketSpec)) {
         let mut spec = create_market_spec();
         change(&mut spec);
-        let market = Arc::new(Market::try_from(spec).unwrap());
+        self.set_market(Market::try_from(spec).unwrap());
+    }
+
+    pub fn set_market(&mut self, market: Market) {
+        let market = Arc::new(market);
         self.acceptor.set_directory(Directory { market, credentials: self.config.credentials.clone() });
     }
 

@@ -1,7 +1,8 @@
 //! Messages that repeat or follow an order get answers that agree with its outcome.
 
 use vireo_gateway::api::Failure;
-use vireo_market::DateRoll;
+use vireo_market::{CommittedUpdate, DateRoll, InstrumentKind, Market, MarketChange, MarketUpdate};
+use vireo_prover::testing::{BOND_ID, create_market_spec};
 
 use crate::fixture::*;
 
@@ -196,4 +197,33 @@ fn take_an_order_with_its_dealers_in_another_sequence_for_a_copy() {
         fixture.send_message(&mut client, &order);
         fixture.expect_messages(&client, &[report]);
     }
+}
+
+#[test]
+fn replay_a_confirmation_unchanged_after_a_correction_and_a_new_time_zone() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.expect_messages(&client, &["150=0"]);
+    fixture.gateway.start_trade("A1", "99.5");
+    let reports = ["150=F|157=167|75=20270128", "35=AK|157=167|75=20270128"];
+    fixture.expect_messages(&client, &reports);
+    let market = Market::try_from(create_market_spec()).unwrap();
+    let previous = market.get_instrument(&BOND_ID.parse().unwrap()).unwrap().clone();
+    let mut instrument = previous.clone();
+    let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };
+    bond.maturity_date = "2034-07-06".parse().unwrap();
+    let changes = vec![
+        MarketChange::CorrectInstrument { previous, instrument },
+        MarketChange::SetTimeZone("Pacific/Kiritimati".parse().unwrap()),
+    ];
+    let update = MarketUpdate { salt: Default::default(), changes };
+    let market = market.apply_update(&CommittedUpdate { ledger_time_ms: 1_000, update });
+    assert!(market.history.void_updates.is_empty());
+    fixture.set_market(market);
+
+    fixture.close_connection(client.connection);
+    fixture.log_on(&mut client, "|20002=Y");
+
+    fixture.expect_messages(&client, &["35=A", reports[0], reports[1]]);
 }
