@@ -11,7 +11,7 @@ use vireo_market::{CurrencyValue, Market, MemberId, invert_side};
 use vireo_protocol::{Configuration, Mode, limits::MAX_LINES_PER_ORDER};
 use vireo_tables::{Column, ColumnKind, InputError, Row, RowPosition, Table, TableOptions};
 
-use super::terms::{find_member, find_tradable_instrument, parse_id, select_dealers};
+use super::terms::{find_member, find_order_instrument, parse_id, select_dealers};
 
 const MAX_ORDERS_PER_FILE: usize = 1_000_000;
 
@@ -75,19 +75,22 @@ pub fn create_order(
 }
 
 /// Returns the orders of `client` in order of first appearance. The rows of a package share its `order_id`.
+///
+/// Only an order whose id `is_new` must be valid today, since the gateway answers any other with its original.
 pub fn read_orders(
     path: &Path,
     options: &TableOptions,
     configuration: &Configuration,
     market: &Market,
     client: &MemberId,
+    is_new: &dyn Fn(&str) -> bool,
 ) -> Result<Vec<NewOrder>, InputError> {
     let table = Table::open_with_options(path, &COLUMNS, options)?;
     table.check_unaltered_ids(ORDER_ID)?;
     let mut orders: Vec<(NewOrder, Vec<NumberedLine>)> = Vec::new();
     let mut order_indexes = HashMap::new();
     table.visit_rows(|row| {
-        let (order, numbered_line) = parse_row(row, market, client)?;
+        let (order, numbered_line) = parse_row(row, market, client, is_new)?;
         let order_index = *order_indexes.entry(order.order_id.clone()).or_insert(orders.len());
         let Some((first_row, lines)) = orders.get_mut(order_index) else {
             if orders.len() == MAX_ORDERS_PER_FILE {
@@ -131,6 +134,9 @@ pub fn read_orders(
         }
         let position = lines[0].position;
         let order = NewOrder { lines: lines.into_iter().map(|numbered| numbered.line).collect(), ..order };
+        if !is_new(&order.order_id) {
+            return Ok(order);
+        }
         validate_order(configuration, market, client, &DealerLimits::default(), &order).map_err(|error| {
             table.create_error(
                 position,
@@ -158,14 +164,19 @@ pub fn read_order_ids(path: &Path) -> Result<Vec<String>, InputError> {
 }
 
 /// Returns the row's order without lines, and its line.
-fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder, NumberedLine), InputError> {
+fn parse_row(
+    row: &Row,
+    market: &Market,
+    client: &MemberId,
+    is_new: &dyn Fn(&str) -> bool,
+) -> Result<(NewOrder, NumberedLine), InputError> {
     let order_id =
         parse_id(row.parse_text(ORDER_ID)?).map_err(|reason| row.create_value_error(ORDER_ID, reason))?;
-    let client_id = row.get_cell(CLIENT_ID);
+    let (client_id, is_new) = (row.get_cell(CLIENT_ID), is_new(&order_id));
     if !client_id.is_empty() && !find_member(market, client_id).is_ok_and(|member| member.id == *client) {
         return Err(row.create_value_error(CLIENT_ID, format!("--member is {client}")));
     }
-    let instrument = find_tradable_instrument(market, row.parse_text(INSTRUMENT_ID)?)
+    let instrument = find_order_instrument(market, row.parse_text(INSTRUMENT_ID)?, is_new)
         .map_err(|reason| row.create_value_error(INSTRUMENT_ID, reason))?;
     let side = row.parse_keyword(SIDE)?;
     let (instrument, side, amount_column) = match [QUANTITY, TERMS_AMOUNT].map(|column| row.get_cell(column))
@@ -186,7 +197,11 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
             row.parse_number(column, |text| instrument.parse_price(text))
         })?,
     };
-    instrument.check_denomination(line.quantity).map_err(|error| row.create_value_error(QUANTITY, error))?;
+    if is_new {
+        instrument
+            .check_denomination(line.quantity)
+            .map_err(|error| row.create_value_error(QUANTITY, error))?;
+    }
     let dealers = select_dealers(market, client, &split_names(market, row.get_cell(DEALERS)))
         .map_err(|reason| row.create_error(DEALERS, reason))?;
     let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Proven);
@@ -194,7 +209,7 @@ fn parse_row(row: &Row, market: &Market, client: &MemberId) -> Result<(NewOrder,
         row.parse_optional(LINE, |column| row.parse_integer(column, 1..=MAX_LINES_PER_ORDER as u64))?;
     let line_number = line_number.unwrap_or(1) as usize;
     let settlement_date = row.parse_optional(SETTLEMENT_DATE, |column| row.parse_date(column))?;
-    if settlement_date.is_some_and(|date| date != market.settlement_date) {
+    if is_new && settlement_date.is_some_and(|date| date != market.settlement_date) {
         return Err(row.create_value_error(
             SETTLEMENT_DATE,
             format!("the market settles on {}", market.settlement_date),
@@ -260,6 +275,7 @@ mod tests {
             &TestNetwork::default().configuration,
             &market.try_into().unwrap(),
             &"client-0".parse().unwrap(),
+            &|_| true,
         )
     }
 

@@ -1,6 +1,11 @@
 //! `vireo order`: submits orders through a member's gateway, and follows them to their final status.
 
-use std::{collections::HashMap, path::PathBuf, process::ExitCode, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+    process::ExitCode,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,7 +22,7 @@ use super::{
     order_file::{create_order, read_orders},
     order_tables::{create_order_table, create_status_table, describe_state},
     retry_call,
-    terms::{find_tradable_instrument, parse_id, select_dealers},
+    terms::{find_order_instrument, parse_id, select_dealers},
 };
 use crate::{
     connection::MemberArguments,
@@ -131,8 +136,8 @@ pub struct CancelArguments {
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
     match command {
         OrderCommand::Submit(arguments) => {
-            submit_orders(&arguments.options, |configuration, market, member| {
-                let order = parse_order(&arguments, market, member)?;
+            submit_orders(&arguments.options, |configuration, market, member, is_new| {
+                let order = parse_order(&arguments, market, member, is_new(&arguments.id))?;
                 // Otherwise the gateway validates it, and can tell a new order from the repeat of an accepted one.
                 if arguments.options.dry_run {
                     validate_order(configuration, market, member, &DealerLimits::default(), &order)?;
@@ -142,8 +147,15 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             .await
         }
         OrderCommand::SubmitFile(arguments) => {
-            submit_orders(&arguments.options, |configuration, market, member| {
-                Ok(read_orders(&arguments.file, &arguments.table_options, configuration, market, member)?)
+            submit_orders(&arguments.options, |configuration, market, member, is_new| {
+                Ok(read_orders(
+                    &arguments.file,
+                    &arguments.table_options,
+                    configuration,
+                    market,
+                    member,
+                    is_new,
+                )?)
             })
             .await
         }
@@ -184,8 +196,9 @@ fn parse_order(
     arguments: &SubmitArguments,
     market: &Market,
     member: &MemberId,
+    is_new: bool,
 ) -> Result<NewOrder, InvalidArgument> {
-    let instrument = find_tradable_instrument(market, &arguments.instrument)
+    let instrument = find_order_instrument(market, &arguments.instrument, is_new)
         .map_err(|reason| InvalidArgument::new("--instrument", reason))?;
     let (instrument, side, option, amount) = match &arguments.terms_amount {
         Some(amount) => {
@@ -202,9 +215,11 @@ fn parse_order(
         quantity: instrument.parse_quantity(amount).map_err(|error| InvalidArgument::new(option, error))?,
         limit_price: limit_price.map_err(|error| InvalidArgument::new("--limit", error))?,
     };
-    instrument
-        .check_denomination(line.quantity)
-        .map_err(|error| InvalidArgument::new("--quantity", error))?;
+    if is_new {
+        instrument
+            .check_denomination(line.quantity)
+            .map_err(|error| InvalidArgument::new("--quantity", error))?;
+    }
     let names: Vec<_> = arguments.dealers.iter().map(String::as_str).collect();
     let dealers =
         select_dealers(market, member, &names).map_err(|reason| InvalidArgument::new("--dealer", reason))?;
@@ -216,19 +231,28 @@ fn parse_order(
 
 async fn submit_orders(
     options: &SubmitOptions,
-    parse_orders: impl FnOnce(&Configuration, &Market, &MemberId) -> Result<Vec<NewOrder>>,
+    parse_orders: impl Fn(&Configuration, &Market, &MemberId, &dyn Fn(&str) -> bool) -> Result<Vec<NewOrder>>,
 ) -> Result<ExitCode> {
     let (network, member) = (options.caller.network.load_network()?, &options.caller.member);
     network.get_member(member)?;
     let market = network.load_market()?;
-    let orders = parse_orders(&network.configuration, &market, member)?;
+    let parse_orders =
+        |is_new: &dyn Fn(&str) -> bool| parse_orders(&network.configuration, &market, member, is_new);
+    let new_orders = parse_orders(&|_| true);
     if options.dry_run {
         return options
             .format
-            .print_table(create_order_table(&orders, &market), &[])
+            .print_table(create_order_table(&new_orders?, &market), &[])
             .map(|()| ExitCode::SUCCESS);
     }
+    // An order that is invalid today may repeat an accepted one, which only the gateway knows.
+    let are_valid_today = new_orders.is_ok();
+    let mut orders = new_orders.or_else(|_| parse_orders(&|_| false))?;
     let client = network.connect_as_member(member).await?;
+    if !are_valid_today {
+        let known_ids = list_known_ids(&client, member, &orders).await?;
+        orders = parse_orders(&|order_id| !known_ids.contains(order_id))?;
+    }
     if orders.len() > 1 {
         check_orders(&client, member, &orders).await?;
     }
@@ -257,6 +281,25 @@ async fn submit_orders(
     OrderTracker { client: client.clone(), member: member.clone(), is_cancellation: false, results }
         .finish(events, &market, options.format, has_failed)
         .await
+}
+
+async fn list_known_ids(
+    client: &GatewayClient,
+    member: &MemberId,
+    orders: &[NewOrder],
+) -> Result<HashSet<String>> {
+    let find_id = async |NewOrder { order_id, .. }: &NewOrder| match retry_call(async || {
+        client.get_order(member.clone(), order_id.clone()).await
+    })
+    .await
+    {
+        Err(ApiError { code: ErrorCode::NotFound, .. }) => Ok(None),
+        report => (report.map(|_| Some(order_id.clone()))).with_context(|| {
+            format!("cannot tell whether order {order_id:?} is new, so no order was submitted")
+        }),
+    };
+    let ids: Vec<_> = stream::iter(orders).map(find_id).buffered(MAX_CONCURRENT_CALLS).try_collect().await?;
+    Ok(ids.into_iter().flatten().collect())
 }
 
 /// Fails if the gateway, which also knows the member's controls and the latest market, would refuse any order.

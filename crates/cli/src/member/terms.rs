@@ -28,10 +28,16 @@ fn find_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument,
     })
 }
 
-/// Refuses an unlisted or suspended instrument, an invalid ISIN or CUSIP, and a matured bond.
-pub fn find_tradable_instrument<'a>(market: &'a Market, text: &str) -> Result<&'a Instrument, String> {
+/// Refuses an unlisted instrument and an invalid ISIN or CUSIP, and for a new order a suspended or matured one.
+pub fn find_order_instrument<'a>(
+    market: &'a Market,
+    text: &str,
+    is_new: bool,
+) -> Result<&'a Instrument, String> {
     let instrument = find_instrument(market, text)?;
-    market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
+    if is_new {
+        market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
+    }
     Ok(instrument)
 }
 

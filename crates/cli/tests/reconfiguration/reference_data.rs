@@ -131,6 +131,13 @@ fn correct_a_listing_and_keep_the_terms_of_its_past_trades() {
         2,
         "suspended",
     );
+    assert_eq!(buy_bond(&test, "after --limit 102", 0)["status"], "settled");
+    let header = "order_id,instrument_id,side,quantity,limit_price,dealers";
+    let rows = format!("{header}\nafter,{BOND},buy,1000000,102,auto-dealer-1\n");
+    fs::write(test.get_path("orders.csv"), &rows).unwrap();
+    assert_eq!(test.read_json("order submit-file orders.csv", 0)[0]["status"], "settled");
+    fs::write(test.get_path("orders.csv"), format!("{rows}last,{BOND},buy,1000000,,\n")).unwrap();
+    test.check_error("order submit-file orders.csv", 2, "line 3");
 }
 
 #[test]
