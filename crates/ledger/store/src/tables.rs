@@ -7,12 +7,13 @@
 //! atomic and durable. The permanent tree goes first, so a crash leaves it ahead at worst, and replaying the log
 //! then adds the same rows again. `journal/state-storage.md` has the measurements behind the settings.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, io, ops::RangeInclusive, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, SeqNo,
     SequenceNumberCounter, Slice,
+    checksum::ChecksummedWriter,
     compaction::Leveled,
     config::{
         BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
@@ -144,6 +145,24 @@ impl WriteBatch {
     }
 }
 
+/// Checks the file that lists a tree's tables against the checksum that lsm-tree records but does not verify. It would
+/// delete each table that a damaged list omits.
+fn verify_version_file(directory: &Path) -> Result<()> {
+    let path = directory.join("current");
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.map_err(|source| StoreError::Io { path: path.clone(), source })?,
+    };
+    let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&path.to_string_lossy(), &bytes)?;
+    let path = directory.join(format!("v{version}"));
+    let mut hasher = ChecksummedWriter::new(io::sink());
+    match fs::File::open(&path).and_then(|mut file| io::copy(&mut file, &mut hasher)) {
+        Ok(_) if hasher.checksum().into_u128() == checksum => Ok(()),
+        Ok(_) => Err(StoreError::Corrupt(format!("{} does not match its checksum", path.display()))),
+        Err(source) => Err(StoreError::Io { path, source }),
+    }
+}
+
 #[derive(Clone)]
 struct Tree {
     tree: AnyTree,
@@ -157,6 +176,7 @@ impl Tree {
         let filter =
             FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(settings.filter_bits_per_key));
         let directory = directory.join(settings.directory_name);
+        verify_version_file(&directory)?;
         // Ingested files use the settings of level 1 and are never pinned, so their filters are partitioned to
         // fit the cache. Deeper filters stay in memory, so that a new nullifier rarely reads the disk.
         let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())

@@ -216,6 +216,25 @@ fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_old
 }
 
 #[test]
+fn refuse_a_damaged_list_of_tables_and_delete_none() {
+    let model = Model::new(1, 40);
+    let directory = create_store_directory(&model, SMALL_OPTIONS);
+    for tree in ["tables/permanent", "tables/live"].map(|name| directory.path().join(name)) {
+        let version: u64 = borsh::from_slice(&fs::read(tree.join("current")).unwrap()[..8]).unwrap();
+        let path = tree.join(format!("v{version}"));
+        let original = fs::read(&path).unwrap();
+        for index in 0..original.len() {
+            let mut damaged = original.clone();
+            damaged[index] ^= 1;
+            fs::write(&path, damaged).unwrap();
+            assert!(model.try_open_store(&directory).is_err(), "damage at byte {index} is not detected");
+        }
+        fs::write(&path, original).unwrap();
+    }
+    model.check_complete_store(&model.open_store(&directory).1);
+}
+
+#[test]
 fn refuse_old_and_repeated_nullifiers_in_blocks_that_are_large_enough_to_prefetch() {
     let options = vireo_ledger_rules::testing::TrafficOptions { trades_per_block: 80, ..Default::default() };
     let (model, directory) = (Model::with_traffic(1, 12, options), tempdir().unwrap());
