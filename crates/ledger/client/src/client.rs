@@ -9,7 +9,7 @@ use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
     Configuration, EncodedSubmission, Header, Receipt, Stream,
-    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadAttempt, ReadCapability, ReadPacer,
         ReadRequest, ReadResult,
@@ -18,7 +18,7 @@ use vireo_protocol::{
 };
 
 use crate::{
-    LedgerUpdate, ReadError, SubmissionOutcome,
+    LedgerUpdate, ReadError, SubmissionOutcome, VerifiedRead,
     capabilities::Capabilities,
     confirmations::Confirmations,
     nodes::NodeSelector,
@@ -89,6 +89,37 @@ struct Read {
     started_ms: u64,
     /// The indexes of the nodes that have answered [`ReadResult::Unauthorized`].
     refusing_nodes: BTreeSet<usize>,
+    /// For a read that goes to every node, the height that each has answered.
+    answered_heights: Option<BTreeMap<usize, u64>>,
+}
+
+impl Read {
+    /// Returns the result once enough nodes have answered. `latest_header` is the highest that the client has verified.
+    fn add_answer(
+        &mut self,
+        attempt: &ReadAttempt,
+        answer: VerifiedRead,
+        latest_header: Option<Header>,
+    ) -> Option<VerifiedRead> {
+        match (&mut self.answered_heights, answer) {
+            (Some(heights), VerifiedRead::State { header, values }) => {
+                heights.insert(attempt.node_index, header.height);
+                let header = latest_header.filter(|_| heights.len() >= SETTLEMENT_QUORUM)?;
+                Some(VerifiedRead::State { header, values })
+            }
+            (Some(heights), VerifiedRead::Locate { first_height }) => {
+                heights.insert(attempt.node_index, first_height);
+                let mut heights = Vec::from_iter(heights.values().copied());
+                heights.sort_unstable();
+                // The sixth highest is not above a correct node's. Among a quorum's it is not below one either, which
+                // only saves work.
+                let first_height = *heights.iter().nth_back(SETTLEMENT_FAULT_BOUND)?;
+                (heights.len() >= SETTLEMENT_QUORUM || attempt.sent_ms > self.started_ms)
+                    .then_some(VerifiedRead::Locate { first_height })
+            }
+            (_, answer) => Some(answer),
+        }
+    }
 }
 
 struct SentRequest {
@@ -186,8 +217,18 @@ impl LedgerClient {
     ///
     /// The result is no older than any header that the client holds now.
     pub fn read(&mut self, now_ms: u64, query: Query, outbox: &mut Outbox) -> u64 {
-        let read_id = self.allocate_id();
-        let read = Read { query, started_ms: now_ms, refusing_nodes: BTreeSet::new() };
+        let is_broadcast = matches!(query, Query::Locate(_));
+        self.start_read(now_ms, query, is_broadcast, outbox)
+    }
+
+    /// Like [`Self::read`] of no state key, but the header is no older than any that is certified now. It needs a quorum.
+    pub fn read_latest_header(&mut self, now_ms: u64, outbox: &mut Outbox) -> u64 {
+        self.start_read(now_ms, Query::State { keys: Vec::new() }, true, outbox)
+    }
+
+    fn start_read(&mut self, now_ms: u64, query: Query, is_broadcast: bool, outbox: &mut Outbox) -> u64 {
+        let (read_id, answered_heights) = (self.allocate_id(), is_broadcast.then(BTreeMap::new));
+        let read = Read { query, started_ms: now_ms, refusing_nodes: BTreeSet::new(), answered_heights };
         self.add_task(now_ms, Purpose::Read(read_id), Some(read));
         self.send_request(now_ms, Purpose::Read(read_id));
         self.flush_requests(outbox);
@@ -432,7 +473,23 @@ impl LedgerClient {
     fn send_request(&mut self, now_ms: u64, purpose: Purpose) {
         let request_id = self.allocate_id();
         let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
-        let pacer = &mut self.pacers[purpose.get_pacer_index()];
+        let (pacer, max_wait_ms) = (&mut self.pacers[purpose.get_pacer_index()], self.options.max_wait_ms);
+        if let Some(Read { query, answered_heights: Some(_), .. }) = &task.read {
+            // With 0, a node waits for the certificate of each header that it has signed.
+            let min_height = if matches!(query, Query::State { .. }) { 0 } else { 1 };
+            let (query, attempt) = (query.clone(), pacer.start_attempt(now_ms, 0));
+            task.due_ms = attempt.get_deadline_ms();
+            for node_index in 0..SETTLEMENT_NODE_COUNT {
+                let request = ReadRequest {
+                    request_id: self.allocate_id(),
+                    min_height,
+                    max_wait_ms,
+                    query: query.clone(),
+                };
+                self.send_attempt(purpose, ReadAttempt { node_index, ..attempt }, request);
+            }
+            return;
+        }
         if let Some(previous_id) = task.outstanding_request_id.replace(request_id) {
             // A request that a disconnection has ended early does not occupy the link.
             if let Some(previous) = self.sent_requests.get(&previous_id)
@@ -452,14 +509,18 @@ impl LedgerClient {
             },
         };
         let attempt = pacer.start_attempt(now_ms, task.node_index);
-        let (max_wait_ms, query) = (self.options.max_wait_ms, attempt.limit_query(query));
+        let query = attempt.limit_query(query);
         task.due_ms = attempt.get_deadline_ms();
         let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
+        self.send_attempt(purpose, attempt, request);
+    }
+
+    fn send_attempt(&mut self, purpose: Purpose, attempt: ReadAttempt, request: ReadRequest) {
         self.requests.send(
-            self.verifier.configuration.settlement_nodes[task.node_index],
+            self.verifier.configuration.settlement_nodes[attempt.node_index],
             &LedgerRequest::Read(request.clone()),
         );
-        self.sent_requests.insert(request_id, SentRequest { purpose, attempt, request });
+        self.sent_requests.insert(request.request_id, SentRequest { purpose, attempt, request });
     }
 
     fn handle_quorum_read_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
@@ -567,7 +628,11 @@ impl LedgerClient {
             Purpose::Poll | Purpose::Audit => self.apply_records(now_ms, &sent.request, result, updates),
             Purpose::Read(request_id) => {
                 self.verifier.verify_read(now_ms, &sent.request.query, result).map(|read| {
-                    if let Some(read) = read {
+                    let latest_header = self.get_header().copied();
+                    if let Some(answer) = read
+                        && let Some(Task { read: Some(read), .. }) = self.tasks.get_mut(&sent.purpose)
+                        && let Some(read) = read.add_answer(&sent.attempt, answer, latest_header)
+                    {
                         self.tasks.remove(&sent.purpose);
                         updates.push(LedgerUpdate::Read { request_id, result: Ok(read) });
                     }

@@ -65,7 +65,7 @@ pub enum VerifiedRead {
     /// At least one block.
     Blocks(Vec<CertifiedBlock>),
     Public(PublicPage),
-    /// One node's hint, which nothing has verified.
+    /// A height that is not above a correct node's answer.
     Locate {
         first_height: u64,
     },

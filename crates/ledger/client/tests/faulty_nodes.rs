@@ -54,6 +54,17 @@ impl Fixture {
         }
     }
 
+    fn wait_for_read(&mut self) -> VerifiedRead {
+        loop {
+            self.run_for(10);
+            for update in self.updates.drain(..) {
+                if let LedgerUpdate::Read { result, .. } = update {
+                    return result.unwrap();
+                }
+            }
+        }
+    }
+
     fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / 10 {
             self.now_ms += 10;
@@ -335,4 +346,41 @@ fn deliver_a_backlog_over_a_link_on_which_a_full_page_outlasts_the_timeout() {
     fixture.run_for(40_000);
     let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
     assert_eq!(receipts.count(), RECORD_COUNT);
+}
+
+#[test]
+fn locate_a_nullifier_no_later_than_a_correct_node() {
+    for (seed, node_count) in (0..16).zip([16, 6].into_iter().cycle()) {
+        let overstate_height = alter_reads(|result| {
+            if let ReadResult::Located { first_height } = result {
+                *first_height = u64::MAX;
+            }
+        });
+        let mut fixture = Fixture::new(seed, overstate_height);
+        fixture.run_for(1_000);
+        fixture.nodes.truncate(node_count);
+        let query = Query::Locate(vireo_protocol::Nullifier([1; 32]));
+        fixture.client.read(fixture.now_ms, query, &mut fixture.outbox);
+        let read = fixture.wait_for_read();
+        assert!(matches!(read, VerifiedRead::Locate { first_height: 1 }), "{read:?} for seed {seed}");
+    }
+}
+
+#[test]
+fn read_the_latest_header_although_five_nodes_lag() {
+    for seed in 0..16 {
+        let mut fixture = Fixture::new(seed, create_fault("stale"));
+        fixture.run_for(1_000);
+        fixture.client.broadcast_query(Query::State { keys: Vec::new() }, &mut fixture.outbox);
+        fixture.run_for(5_000);
+        let certified_height = fixture.client.get_header().unwrap().height;
+        let (configuration, secret) = (TestNetwork::default().configuration, Secret::from_bytes([!seed; 32]));
+        fixture.client = LedgerClient::new(configuration, &secret, ClientOptions::for_gateway());
+        fixture.client.read_latest_header(fixture.now_ms, &mut fixture.outbox);
+        let read = fixture.wait_for_read();
+        assert!(
+            matches!(read, VerifiedRead::State { header, .. } if header.height >= certified_height),
+            "{read:?}"
+        );
+    }
 }

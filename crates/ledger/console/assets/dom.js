@@ -114,13 +114,17 @@ export function createTable(rows, columns) {
 export function createLiveTable({ id, title, emptyText, columns }) {
   /** @type {Row[]} */
   let shownRows = [];
-  return (/** @type {Row[]} */ rows) => {
-    const isPaused = getElement(id).querySelector("tbody:hover, tbody :focus-visible") !== null;
+  return (/** @type {Row[]} */ rows, /** @type {boolean} */ isSynchronized) => {
+    // On a touch screen, :hover stays set after a tap.
+    const selector = matchMedia("(hover: none)").matches ? "tbody :focus-visible" : "tbody:hover, tbody :focus-visible";
+    const isPaused = getElement(id).querySelector(selector) !== null;
     if (!isPaused) shownRows = rows;
     updateChildren(
       id,
       createHeading(title, isPaused && createBadge("gray", "Paused")),
-      shownRows.length > 0 ? createTable(shownRows, columns) : createNote(emptyText),
+      shownRows.length > 0
+        ? createTable(shownRows, columns)
+        : createNote(isSynchronized ? emptyText : "The console has not read the records yet."),
     );
   };
 }

@@ -113,7 +113,11 @@ function createBlock({ certificate, record_count, records }, openCount) {
         " ",
         record.venue === null ? "" : createNote(`record ${record.index}`),
       ),
-      createFields({ nullifier: record.nullifier, venue: record.venue, deadline_ms: record.deadline_ms }),
+      createFields({
+        nullifier: record.nullifier ?? "not public",
+        venue: record.venue ?? (record.kind === "trade_settled" ? "not public" : null),
+        deadline_ms: record.deadline_ms,
+      }),
     );
   return createElement(
     "div",
@@ -202,7 +206,7 @@ async function showNullifier(nullifier, signal, previous) {
   if (!isUnchanged) {
     const progress =
       result.next_from === null
-        ? "No record has this nullifier."
+        ? `No record has this nullifier. The search has reached height ${formatCount(result.searched_height)}.`
         : `Searching from height ${formatCount(result.next_from)}…`;
     renderDetail(
       createFields({ nullifier }),
@@ -210,11 +214,12 @@ async function showNullifier(nullifier, signal, previous) {
       blocks.length === 0 && createElement("p", { class: "block" }, progress),
     );
   }
-  const isPending =
-    !result.is_final && blocks.some((page) => page.records.some(({ kind }) => kind === "claim_accepted"));
-  if (result.next_from === null && !isPending) return;
+  if (result.is_final) return;
   const next = { ...result, blocks, next_from: result.searched_height + 1 };
-  const continueSearch = () => showNullifier(nullifier, signal, next).catch((error) => showFailure(error, signal));
+  const continueSearch = () => {
+    if (signal.aborted) return;
+    showNullifier(nullifier, signal, next).catch(() => setTimeout(continueSearch, REFRESH_INTERVAL_MS));
+  };
   setTimeout(continueSearch, result.next_from === null ? REFRESH_INTERVAL_MS : 0);
 }
 

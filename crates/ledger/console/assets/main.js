@@ -23,8 +23,8 @@ async function refreshOverview() {
     return POLL_INTERVAL_MS;
   }
   renderOverview(overview);
-  renderDisputes(overview.disputes);
-  renderRecentRecords(overview.records);
+  renderDisputes(overview.disputes, overview.is_synchronized);
+  renderRecentRecords(overview.records, overview.is_synchronized);
   return overview.is_synchronized ? POLL_INTERVAL_MS : POLL_INTERVAL_MS / 4;
 }
 

@@ -112,8 +112,9 @@ function isAtRisk(overview) {
 /** @param {Overview} overview */
 function renderStatus(overview) {
   const selectBadge = () => {
-    if (overview.height === null) return createBadge("gray", "Connecting");
     if (isHalted(overview)) return createBadge("red", "Halted");
+    if (getTone(overview.settlement) === "red") return createBadge("red", "No quorum");
+    if (overview.height === null) return createBadge("gray", "Connecting");
     if (isAtRisk(overview)) return createBadge("amber", "At risk");
     return overview.is_synchronized ? createBadge("green", "Live") : createBadge("blue", "Synchronizing");
   };

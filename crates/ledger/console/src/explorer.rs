@@ -81,14 +81,14 @@ pub(crate) async fn read_block_page(
     height: u64,
     offset: usize,
 ) -> Result<Option<BlockPage>, LedgerUnavailable> {
-    if !(1..=session.read_head().await?.height).contains(&height) {
+    if !session.is_certified(height).await? {
         return Ok(None);
     }
     let page = session.read_page(PublicQuery::for_block(height)).await?;
     Ok(page.blocks.first().map(|block| create_page(session, block, offset)))
 }
 
-/// Searches the blocks from height `from` on, or else from the height that a node's index gives.
+/// Searches the blocks from height `from` on, or else from the height that the nodes' indexes give.
 pub(crate) async fn search_nullifier(
     session: &Session,
     nullifier: Nullifier,

@@ -38,7 +38,8 @@ const MIN_BACKFILL_BLOCKS: u64 = 600;
 #[error("no settlement node returned a certified result in time")]
 pub(crate) struct LedgerUnavailable;
 
-type Read = (Query, oneshot::Sender<VerifiedRead>);
+/// Without a query, it reads the latest header from a quorum.
+type Read = (Option<Query>, oneshot::Sender<VerifiedRead>);
 
 pub(crate) struct NetworkState {
     pub configuration: Arc<Configuration>,
@@ -109,6 +110,17 @@ impl Session {
         Ok(self.read_state(Vec::new()).await?.0)
     }
 
+    /// Returns whether `height` is certified. A denial needs a quorum, since a single node may lag or lie.
+    pub async fn is_certified(&self, height: u64) -> Result<bool, LedgerUnavailable> {
+        if height <= self.read_head().await?.height {
+            return Ok(height > 0);
+        }
+        match self.read(None).await? {
+            VerifiedRead::State { header, .. } => Ok(height <= header.height),
+            _ => Err(LedgerUnavailable),
+        }
+    }
+
     pub async fn read_page(&self, query: PublicQuery) -> Result<PublicPage, LedgerUnavailable> {
         match self.read(Query::Public(query)).await? {
             VerifiedRead::Public(page) => Ok(page),
@@ -134,9 +146,9 @@ impl Session {
         }
     }
 
-    async fn read(&self, query: Query) -> Result<VerifiedRead, LedgerUnavailable> {
+    async fn read(&self, query: impl Into<Option<Query>>) -> Result<VerifiedRead, LedgerUnavailable> {
         let (sender, receiver) = oneshot::channel();
-        self.reads.send((query, sender)).await.map_err(|_| LedgerUnavailable)?;
+        self.reads.send((query.into(), sender)).await.map_err(|_| LedgerUnavailable)?;
         receiver.await.map_err(|_| LedgerUnavailable)
     }
 
@@ -181,7 +193,11 @@ impl Session {
                     TransportEvent::Connected(_) => {}
                 },
                 Some((query, waiter)) = reads.recv() => {
-                    waiters.insert(client.read(get_time_ms(), query, &mut outbox), waiter);
+                    let read_id = match query {
+                        Some(query) => client.read(get_time_ms(), query, &mut outbox),
+                        None => client.read_latest_header(get_time_ms(), &mut outbox),
+                    };
+                    waiters.insert(read_id, waiter);
                 }
                 _ = status_timer.tick() => {
                     let state = &mut *self.state.lock();

@@ -137,6 +137,51 @@ test("mark the rows as paused under the keyboard focus, and focus the result of 
     await page.locator("#records").getByText("Paused").waitFor({ state: "detached" });
   }));
 
+test("keep searching for a nullifier that has no record yet, also after a failed request", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    const link = page.locator("#records tr", { hasText: "Claim settled" }).first().getByRole("link").first();
+    const json = { blocks: [], next_from: null, searched_height: 1, is_final: false };
+    // The latest route takes the first request.
+    await page.route("**/api/nullifiers/*", (route) => route.abort(), { times: 1 });
+    await page.route("**/api/nullifiers/*", (route) => route.fulfill({ json }), { times: 1 });
+    await link.click();
+    await page.locator("#detail").getByText("Claim settled").waitFor();
+  }));
+
+test("report a lost quorum and unread records instead of an empty ledger", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    /** @type {Overview} */
+    const overview = await (await page.request.get(`${consoleUrl}api/overview`)).json();
+    for (const node of overview.settlement.nodes.slice(0, 6)) node.state = "unreachable";
+    const json = { ...overview, block_age_ms: 0, is_synchronized: false, records: [], disputes: [] };
+    await page.route("**/api/overview", (route) => route.fulfill({ json }));
+    await page.locator("#status").getByText("No quorum").waitFor();
+    for (const id of ["#records", "#disputes"]) await page.locator(id).getByText("has not read the records").waitFor();
+  }));
+
+test("keep updating a tapped table, and name the fields of a proven trade that are not public", () =>
+  withPage(
+    consoleUrl,
+    WIDE_SCREEN,
+    async (page) => {
+      await page.locator("#records tbody .badge").first().tap();
+      /** @type {Overview} */
+      const overview = await (await page.request.get(`${consoleUrl}api/overview`)).json();
+      const records = overview.records.map((record) => ({ ...record, kind: "claim_rejected" }));
+      await page.route("**/api/overview", (route) => route.fulfill({ json: { ...overview, records } }));
+      await page.locator("#records").getByText("Claim rejected").first().waitFor();
+
+      const block = await (await page.request.get(`${consoleUrl}api/blocks/1`)).json();
+      block.records = [{ ...records[0], kind: "trade_settled", nullifier: null, venue: null }];
+      await page.route("**/api/blocks/*", (route) => route.fulfill({ json: block }));
+      await submitQuery(page, "1");
+      await page.locator("#detail .block").waitFor();
+      assert.match(await page.locator("#detail").innerText(), /nullifier\s+not public\s+venue\s+not public/);
+    },
+    true,
+  ));
+
 test("work under the path prefix of a reverse proxy, and explain a damaged link and the proxy's error", async (context) => {
   const prefix = "/tools/vireo/";
   let isUpstreamDown = false;

@@ -32,8 +32,8 @@ export async function runVireo(commandLine) {
  * @param {(page: Page) => Promise<void>} usePage
  * @param {string} url
  */
-export async function withPage(url, viewport, usePage) {
-  const page = await browser.newPage({ viewport });
+export async function withPage(url, viewport, usePage, hasTouch = false) {
+  const page = await browser.newPage({ viewport, hasTouch, isMobile: hasTouch });
   /** @type {string[]} */
   const problems = [];
   page.setDefaultTimeout(TIMEOUT_MS);
