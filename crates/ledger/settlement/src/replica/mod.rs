@@ -146,6 +146,7 @@ impl Replica {
             Input::BlocksSynced(digests) => digests.iter().for_each(|digest| self.chain.mark_synced(digest)),
             Input::StoreSynced { executed, certified } => {
                 executed.iter().for_each(|header| self.execution_timer.finish_block(now_ms, header.height));
+                self.mempool.ledger_clock.record_certified(now.wall_time_ms, &certified);
                 self.record_certified(now_ms, &certified, effects);
                 let signatures: Vec<_> =
                     executed.into_iter().filter_map(|header| self.certifier.sign_header(header)).collect();
@@ -238,7 +239,6 @@ impl Replica {
             ledger_time_ms = last_header.ledger_time_ms,
             "certified"
         );
-        self.mempool.ledger_clock = last_header.into();
         self.mempool.set_certified_height(self.certified_height);
         for header in headers {
             self.chain.finalize_height(now_ms, header.height, header.block_digest);
