@@ -362,6 +362,19 @@ mod tests {
         header.ledger_time_ms
     }
 
+    /// A known bug: liars can also backdate the block that crosses the step.
+    #[test]
+    #[should_panic(expected = "liars have gained more than one time step")]
+    fn gain_at_most_one_time_step_across_a_forward_step_with_five_lying_leaders() {
+        let max_ms = VIEW_COUNT * BLOCK_INTERVAL_MS + MAX_CLOCK_SKEW_MS + CLOCK_ERROR_MS + 1_000;
+        for seed in 0..SETTLEMENT_NODE_COUNT as u64 {
+            assert!(
+                measure_ledger_time_ms(seed, 39_600_000) <= max_ms,
+                "liars have gained more than one time step"
+            );
+        }
+    }
+
     #[test]
     fn keep_ledger_time_at_real_speed_across_a_step_of_all_clocks_with_five_lying_leaders() {
         let (elapsed_ms, lead_ms) = (VIEW_COUNT * BLOCK_INTERVAL_MS, MAX_CLOCK_SKEW_MS + CLOCK_ERROR_MS);

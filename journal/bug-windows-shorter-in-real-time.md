@@ -1,0 +1,12 @@
+# Lying leaders shorten a window in real time (open)
+
+**Found by** an independent model audit of the tests' history. A test's bound on what five liars gain at a forward step of all clocks
+had been raised from 1,000 to 2,850 ms.
+
+**Cause.** A voter accepts a timestamp up to 1,350 ms old, so liars can backdate the block that crosses the step, or one that starts a window.
+Under rules 1 a window also starts before its block's certificate exists.
+
+**No fix was built.** The earlier limit of 500 ms made starved voters refuse correct blocks. A timestamp that a quorum attests would
+remove the leader's choice, and needs another block format. Rules 1 cannot change, because stored history must replay; rules 2 are their fix.
+
+**Test.** `gain_at_most_one_time_step_across_a_forward_step_with_five_lying_leaders` has the original bound, and is expected to fail.
