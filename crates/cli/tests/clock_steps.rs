@@ -8,6 +8,7 @@ mod support;
 use std::{
     env::consts::ARCH,
     fs::{self, Permissions},
+    net::TcpListener,
     os::unix::fs::PermissionsExt,
     path::Path,
     time::Instant,
@@ -127,6 +128,31 @@ fn settle_while_and_after_six_clocks_are_stepped() {
         network.set_offsets(0..6, offset_seconds);
         network.settle_claim(id);
     }
+}
+
+#[test]
+fn keep_ignoring_a_step_of_six_clocks_in_the_next_epoch() {
+    let network = SteppedNetwork::start();
+    network.set_offsets(0..6, HOUR_SECONDS);
+    network.wait_for_blocks(2);
+    // The new node never starts.
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [port, consensus_port] = listeners.each_ref().map(|listener| listener.local_addr().unwrap().port());
+    let directory = &network.directory;
+    directory.run_vireo(&format!(
+        "ceremony create-node --directory net --name settlement-16 --role settlement --address 127.0.0.1:{port} \
+         --consensus-address 127.0.0.1:{consensus_port}"
+    ));
+    directory.run_vireo(
+        "change propose --output change.json replace-settlement-node --index 15 --node settlement-16",
+    );
+    for index in 0..3 {
+        directory.run_vireo(&format!(
+            "change sign change.json --key net/keys/operator-{index}.key --genesis net/genesis.json --yes"
+        ));
+    }
+    directory.run_vireo("change submit change.json");
+    network.wait_for_blocks(4);
 }
 
 #[test]

@@ -27,6 +27,8 @@ use crate::{
 };
 
 pub const MAX_ROWS_PER_CHUNK: usize = 65_536;
+/// Bounds the memory that a lying peer can make an import use. An account has a few state entries.
+const MAX_STATE_ENTRIES: usize = 32 * MAX_ROWS_PER_CHUNK;
 const IMPORT_DIRECTORY: &str = "import";
 
 /// A part of a snapshot. Claims, notes and nullifiers each ascend strictly across all chunks.
@@ -104,6 +106,7 @@ pub struct SnapshotImport {
     tables: Tables,
     set_hash: SetHash,
     tree: StateTree,
+    state_entry_count: usize,
     /// The last claim, note and nullifier so far.
     last_ids: [Option<Nullifier>; 3],
     _directory_lock: DirectoryLock,
@@ -134,6 +137,7 @@ impl SnapshotImport {
             tables: Tables::open(&path)?,
             set_hash: SetHash::default(),
             tree: StateTree::default(),
+            state_entry_count: 0,
             last_ids: [None; 3],
             _directory_lock: directory_lock,
         })
@@ -142,6 +146,10 @@ impl SnapshotImport {
     pub fn add_chunk(&mut self, chunk: SnapshotChunk) -> Result<()> {
         if chunk.count_rows() > MAX_ROWS_PER_CHUNK {
             return Err(self.create_error("a chunk has too many rows"));
+        }
+        self.state_entry_count += chunk.state_entries.len();
+        if self.state_entry_count > MAX_STATE_ENTRIES {
+            return Err(self.create_error("it has too many state entries"));
         }
         let claim_ids: Vec<_> = chunk.claims.iter().map(|claim| claim.reference.nullifier).collect();
         let id_lists = [&claim_ids, &chunk.notes, &chunk.nullifiers];

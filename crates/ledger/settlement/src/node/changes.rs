@@ -151,9 +151,15 @@ pub(super) async fn follow_changes(
     Ok(())
 }
 
+/// A node that claims more changes does not count, since this node has yet to fetch them.
+fn count_agreeing_nodes(configuration: &Configuration, claimed_counts: &BTreeMap<PublicKey, u32>) -> usize {
+    let counts = configuration.settlement_nodes.iter().filter_map(|node| claimed_counts.get(node));
+    counts.filter(|&&count| count == configuration.get_change_count()).count()
+}
+
 /// Exchanges changes with the committee, without a ledger, until `is_done` or until `stop` closes.
 ///
-/// `is_done` takes the configuration, and the number of its settlement nodes that claim to know all of it.
+/// `is_done` takes the configuration, and the number of its settlement nodes that claim to know exactly its changes.
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn stand_by(
     config: &NodeConfig,
@@ -172,11 +178,7 @@ pub(super) async fn stand_by(
     let mut timer = create_timer(STANDBY_INTERVAL);
     let mut claimed_counts = BTreeMap::<PublicKey, u32>::new();
     loop {
-        let is_informed = |node| claimed_counts.get(node) >= Some(&configuration.get_change_count());
-        if is_done(
-            &configuration,
-            configuration.settlement_nodes.iter().filter(|&node| is_informed(node)).count(),
-        ) {
+        if is_done(&configuration, count_agreeing_nodes(&configuration, &claimed_counts)) {
             return Ok(());
         }
         let event = tokio::select! {
@@ -215,6 +217,15 @@ mod tests {
     use crate::test_support::{
         create_digest, create_genesis, create_node_key, create_replacement, create_rng,
     };
+
+    #[test]
+    fn keep_fetching_changes_while_peers_claim_more() {
+        let configuration = create_genesis();
+        for (claimed_count, expected) in [(0, 16), (1, 0)] {
+            let claimed_counts = configuration.settlement_nodes.map(|node| (node, claimed_count)).into();
+            assert_eq!(count_agreeing_nodes(&configuration, &claimed_counts), expected);
+        }
+    }
 
     #[test]
     #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]

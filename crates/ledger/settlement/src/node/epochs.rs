@@ -21,8 +21,8 @@ use vireo_runtime::{Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::Store;
 
 use super::{
-    Node, changes::stand_by, consensus, consensus_clock::ConsensusContext, journal_storage::JournalStorage,
-    snapshot_sync::import_snapshot, store_writer::OpenStore,
+    Node, changes::stand_by, clock_steps::ClockStepFilter, consensus, consensus_clock::ConsensusContext,
+    journal_storage::JournalStorage, snapshot_sync::import_snapshot, store_writer::OpenStore,
 };
 
 const LEDGER_DIRECTORY: &str = "ledger";
@@ -77,6 +77,7 @@ struct Process<'a> {
     config: &'a NodeConfig,
     signing_key: SigningKey,
     wall_clock: Arc<dyn WallClock>,
+    clock_steps: Arc<ClockStepFilter>,
     monitor: Monitor,
     /// Closes when the node must stop.
     stop: watch::Receiver<()>,
@@ -93,7 +94,17 @@ impl<'a> Process<'a> {
     ) -> anyhow::Result<Self> {
         let (signing_key, monitor) =
             (SigningKey::from_secret(&config.load_secret()?), Monitor::start(config)?);
-        Ok(Self { config, signing_key, wall_clock, monitor, stop, store: None, was_serving: false })
+        let clock_steps = Arc::new(ClockStepFilter::start());
+        Ok(Self {
+            config,
+            signing_key,
+            wall_clock,
+            clock_steps,
+            monitor,
+            stop,
+            store: None,
+            was_serving: false,
+        })
     }
 
     /// Returns when `stop` closes, or when a quorum of the committee knows that this node is replaced.
@@ -103,7 +114,7 @@ impl<'a> Process<'a> {
             configuration.list_epochs().iter().any(|epoch| epoch.settlement_nodes.contains(&key))
         };
         let ledger_directory = config.data_directory.join(LEDGER_DIRECTORY);
-        let mut has_fetched_changes = false;
+        let (mut has_fetched_changes, mut needs_snapshot) = (false, config.start_from_snapshot);
         while self.stop.has_changed().is_ok() {
             let (configuration, stop) = (config.load_configuration()?, self.stop.clone());
             let signing_key = &self.signing_key;
@@ -116,9 +127,10 @@ impl<'a> Process<'a> {
                 return stand_by(config, signing_key, configuration, stop, |_, count| {
                     count >= SETTLEMENT_QUORUM
                 });
-            } else if !config.start_from_snapshot || Store::exists(&ledger_directory) {
+            } else if !needs_snapshot || Store::exists(&ledger_directory) {
                 self.run_epoch(configuration)?;
             } else if std::mem::replace(&mut has_fetched_changes, true) {
+                needs_snapshot = false;
                 import_snapshot(
                     &ledger_directory,
                     &configuration,
@@ -150,8 +162,13 @@ impl<'a> Process<'a> {
                 OpenStore::open(&self.config.data_directory.join(LEDGER_DIRECTORY), configuration.clone())?
             }
         };
-        let node =
-            Node::open(self.config, configuration, self.signing_key.clone(), self.store.insert(store))?;
+        let node = Node::open(
+            self.config,
+            configuration,
+            self.signing_key.clone(),
+            self.store.insert(store),
+            self.clock_steps.clone(),
+        )?;
         let (stop, monitor) = (&mut self.stop, &self.monitor);
         let (wall_clock, was_serving) = (self.wall_clock.clone(), self.was_serving);
         self.was_serving = thread::scope(|scope| {

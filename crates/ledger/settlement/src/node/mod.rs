@@ -93,7 +93,7 @@ struct Shared {
     /// Set once Simplex runs.
     voting: OnceLock<()>,
     participation: Participation,
-    clock_steps: ClockStepFilter,
+    clock_steps: Arc<ClockStepFilter>,
     ingress_refusals: metrics::IngressRefusals,
 }
 
@@ -134,6 +134,7 @@ struct Node<'a> {
     submission_log: SubmissionLog,
     proofs: Arc<ProofStore>,
     vote_registry: VoteRegistry,
+    clock_steps: Arc<ClockStepFilter>,
 }
 
 impl<'a> Node<'a> {
@@ -142,6 +143,7 @@ impl<'a> Node<'a> {
         configuration: Arc<Configuration>,
         signing_key: SigningKey,
         store: &'a mut OpenStore,
+        clock_steps: Arc<ClockStepFilter>,
     ) -> anyhow::Result<Self> {
         let own_key = signing_key.get_public_key();
         let own_index = (configuration.settlement_nodes.iter().position(|key| *key == own_key))
@@ -173,6 +175,7 @@ impl<'a> Node<'a> {
         unreleased_blocks.try_for_each(|block| submission_log.add_block(block))?;
         Ok(Self {
             proofs,
+            clock_steps,
             vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
             configuration,
             signing_key,
@@ -247,7 +250,7 @@ impl<'a> Node<'a> {
             serving: OnceLock::new(),
             voting: OnceLock::new(),
             participation: Participation::default(),
-            clock_steps: ClockStepFilter::start(),
+            clock_steps: self.clock_steps,
             ingress_refusals: Default::default(),
         });
         if was_serving

@@ -23,7 +23,9 @@ use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 use super::{Shared, Threads};
 use crate::{PeerMessage, SnapshotPart};
 
-const PART_TIMEOUT: Duration = Duration::from_secs(5);
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that the first peer gets for its whole snapshot. It doubles whenever it ends, so that it fits any size and link.
+const FIRST_IMPORT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds what one lying peer can make a node write: about a billion rows.
 const MAX_PART_COUNT: u32 = 16_384;
 /// An open export keeps its checkpoint's files on disk, so all are closed after this long without a request.
@@ -84,22 +86,19 @@ struct Download {
 impl Download {
     async fn fetch_part(&mut self, peer: PublicKey, index: u32) -> anyhow::Result<SnapshotPart> {
         self.endpoint.send(Envelope::new(peer, &PeerMessage::GetSnapshotPart { index }));
-        let receive = async {
-            loop {
-                if let TransportEvent::Message(envelope) = self.events.recv().await?
-                    && envelope.peer == peer
-                    && let Ok(PeerMessage::SnapshotPart { index: received_index, part }) = envelope.decode()
-                    && received_index == index
-                {
-                    return Some(part);
+        loop {
+            match self.events.recv().await.context("the transport has stopped")? {
+                TransportEvent::Message(envelope) if envelope.peer == peer => {
+                    if let Ok(PeerMessage::SnapshotPart { index: received_index, part }) = envelope.decode()
+                        && received_index == index
+                    {
+                        return Ok(part);
+                    }
                 }
+                TransportEvent::Disconnected(key) if key == peer => bail!("no connection for part {index}"),
+                _ => {}
             }
-        };
-        timeout(PART_TIMEOUT, receive)
-            .await
-            .ok()
-            .flatten()
-            .with_context(|| format!("part {index} did not arrive"))
+        }
     }
 
     /// Returns the height of the imported snapshot.
@@ -109,7 +108,8 @@ impl Download {
         directory: &Path,
         configuration: &Arc<Configuration>,
     ) -> anyhow::Result<u64> {
-        let SnapshotPart::Certificate(certificate) = self.fetch_part(peer, 0).await? else {
+        let first_part = timeout(CERTIFICATE_TIMEOUT, self.fetch_part(peer, 0)).await;
+        let SnapshotPart::Certificate(certificate) = first_part.context("the peer did not answer")?? else {
             bail!("the peer has no checkpoint yet");
         };
         certificate.verify(configuration, &mut rand::rng())?;
@@ -127,7 +127,7 @@ impl Download {
 }
 
 /// Creates the store in `directory` from the first peer, in random order, whose snapshot matches its certificate.
-/// It returns early if `stop` closes.
+/// It creates none if no peer has one, or if `stop` closes.
 #[tokio::main(flavor = "current_thread")]
 pub(super) async fn import_snapshot(
     directory: &Path,
@@ -142,18 +142,53 @@ pub(super) async fn import_snapshot(
     let mut download = Download { endpoint, events };
     let mut peers = configuration.settlement_nodes;
     peers.shuffle(&mut rand::rng());
-    for peer in peers.into_iter().filter(|peer| *peer != signing_key.get_public_key()) {
-        let result = tokio::select! {
-            _ = stop.changed() => return Ok(()),
-            result = download.import_from(peer, directory, configuration) => result,
-        };
-        match result {
-            Ok(height) => {
-                tracing::info!(height, %peer, "imported a snapshot");
-                return Ok(());
+    let peers = peers.into_iter().filter(|peer| *peer != signing_key.get_public_key());
+    let import =
+        import_from_any(peers, async |peer| download.import_from(peer, directory, configuration).await);
+    tokio::select! {
+        _ = stop.changed() => {}
+        height = import => match height {
+            Some(height) => tracing::info!(height, "imported a snapshot"),
+            None => tracing::warn!("no peer has supplied a valid snapshot; applying every block instead"),
+        },
+    }
+    Ok(())
+}
+
+/// Returns the height from the first call of `import_from` that succeeds in time.
+async fn import_from_any(
+    peers: impl Iterator<Item = PublicKey>,
+    mut import_from: impl AsyncFnMut(PublicKey) -> anyhow::Result<u64>,
+) -> Option<u64> {
+    let mut import_timeout = FIRST_IMPORT_TIMEOUT;
+    for peer in peers {
+        match timeout(import_timeout, import_from(peer)).await {
+            Ok(Ok(height)) => return Some(height),
+            Ok(Err(error)) => tracing::warn!(%peer, "cannot import a snapshot: {error:#}"),
+            Err(_) => {
+                tracing::warn!(%peer, ?import_timeout, "a snapshot did not arrive in time");
+                import_timeout *= 2;
             }
-            Err(error) => tracing::warn!(%peer, "cannot import a snapshot: {error:#}"),
         }
     }
-    bail!("start_from_snapshot is set, but no peer has supplied a valid snapshot")
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn leave_a_stalling_peer_and_still_import_a_slow_snapshot() {
+        let (started_at, peers) = (Instant::now(), (0..15).map(|index| PublicKey([index; 32])));
+        let import_from = async |peer: PublicKey| {
+            let is_stalling = peer.0[0] == 0;
+            sleep(Duration::from_secs(if is_stalling { 80_000 } else { 600 })).await;
+            Ok(peer.0[0].into())
+        };
+        assert_eq!(import_from_any(peers, import_from).await, Some(4));
+        assert_eq!(started_at.elapsed().as_secs(), 60 + 120 + 240 + 480 + 600);
+    }
 }

@@ -60,3 +60,13 @@ fn withhold_readiness_while_an_unreachable_peer_may_hold_a_missing_pack() {
     network.start_nodes(ALL_NODES);
     network.wait_until_ready(ALL_NODES);
 }
+
+#[test]
+fn apply_blocks_if_no_peer_has_a_snapshot() {
+    let mut network = Network::create(crate::fixtures::create_genesis());
+    (0..6).for_each(|index| network.enable_snapshot_start(index));
+    network.start_nodes(ALL_NODES);
+    network.wait_until_ready(ALL_NODES);
+    network.submit_top_ups(1);
+    network.check_convergence();
+}

@@ -125,3 +125,16 @@ fn refuse_an_altered_snapshot_and_then_accept_the_true_one() {
     }
     import_snapshot(&model, directory.path(), &certificate, chunk).unwrap();
 }
+
+#[test]
+fn refuse_an_endless_sequence_of_state_entries() {
+    use vireo_protocol::{CertifiedHeader, StateKey, StateValue, Stream};
+
+    let (model, directory) = (Model::new(1, 0), tempfile::tempdir().unwrap());
+    let certificate = CertifiedHeader { header: Default::default(), signatures: Vec::new() };
+    let mut import = SnapshotImport::begin(&directory, model.configuration.clone(), certificate).unwrap();
+    let entry = (StateKey::RecordCount(Stream::Changes), StateValue::RecordCount(1));
+    let chunk = SnapshotChunk { state_entries: vec![entry; 65_536], ..SnapshotChunk::default() };
+    let result = (0..33).try_for_each(|_| import.add_chunk(chunk.clone()));
+    assert!(matches!(result, Err(StoreError::InvalidSnapshot { .. })));
+}
