@@ -56,7 +56,10 @@ impl HoldingAttestor {
         signing_key: &SigningKey,
         query: &HoldingQuery,
     ) -> Result<ReadResult, L::Error> {
-        if query.notes.len() > MAX_NOTES_PER_HOLDING_QUERY || !self.check_holdings(ledger, query)? {
+        if query.notes.len() > MAX_NOTES_PER_HOLDING_QUERY
+            || !query.notes.iter().all(|note| query.origins.contains(note))
+            || !self.check_holdings(ledger, query)?
+        {
             return Ok(ReadResult::Unavailable);
         }
         let mut totals = BTreeMap::<_, Point>::new();
@@ -72,7 +75,9 @@ impl HoldingAttestor {
             total: total.compress(),
         });
         Ok(ReadResult::Holdings(
-            statements.map(|statement| signing_key.sign(&statement.compute_digest(network_id))).collect(),
+            statements
+                .map(|statement| signing_key.sign(&statement.compute_digest(network_id, query.origins)))
+                .collect(),
         ))
     }
 
@@ -96,6 +101,11 @@ impl HoldingAttestor {
                 ledger.inspect_block(ledger.get_certified_height(), |block, _| block.header.ledger_time_ms)?
         {
             self.saved_scans.retain(|_, saved| now_ms < saved.expiry_ms);
+            if !self.can_save(query) {
+                // The earlier parts of a large holding must not keep its next part from being saved.
+                self.saved_scans
+                    .retain(|_, saved| saved.account != query.account || saved.scan.get_result().is_none());
+            }
             if self.can_save(query) {
                 let (account, note_count) = (query.account, query.notes.len());
                 let expiry_ms = now_ms + SAVED_SCAN_LIFETIME_MS;

@@ -1,10 +1,13 @@
 //! What an account held of one asset at a past time, however it has spent those notes since.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Opening;
-use vireo_protocol::{InputNote, Nullifier, rpc::MAX_NOTES_PER_HOLDING_QUERY};
+use vireo_protocol::{
+    InputNote, Nullifier,
+    rpc::{MAX_NOTES_PER_HOLDING_QUERY, OriginRange},
+};
 
 use crate::wallet::NoteGroup;
 
@@ -30,17 +33,26 @@ impl Holding {
         self.pending_groups.remove(&(claim, !is_settled));
     }
 
-    /// Returns the notes with their total. Above the limit of a query, it omits the smallest.
-    pub fn select_notes(&self) -> (Vec<InputNote>, Opening) {
-        let (mut groups, mut notes, mut total) =
-            (Vec::from_iter(&self.groups), Vec::new(), Opening::default());
-        groups.sort_by_key(|group| Reverse(group.total.value));
-        for group in groups {
-            if notes.len() + group.notes.len() <= MAX_NOTES_PER_HOLDING_QUERY {
-                notes.extend(&group.notes);
-                total += group.total;
+    /// Returns the notes in `origins` with their total. The notes of a group have one origin.
+    pub fn select_notes(&self, origins: OriginRange) -> (Vec<InputNote>, Opening) {
+        let groups = || self.groups.iter().filter(|group| origins.contains(&group.notes[0]));
+        (groups().flat_map(|group| &group.notes).copied().collect(), groups().map(|group| group.total).sum())
+    }
+
+    /// Returns ascending, disjoint ranges that cover the notes, and each of which fits one query.
+    ///
+    /// They come from bisection, so that their bounds reveal no note's origin to the issuer.
+    pub fn partition_origins(&self) -> Vec<OriginRange> {
+        let (mut ranges, mut stack) = (Vec::new(), vec![OriginRange::FULL]);
+        while let Some(range @ OriginRange { first, last }) = stack.pop() {
+            let note_count = self.select_notes(range).0.len();
+            if note_count > MAX_NOTES_PER_HOLDING_QUERY && first < last {
+                let middle = first.midpoint(last);
+                stack.extend([OriginRange { first: middle + 1, last }, OriginRange { first, last: middle }]);
+            } else if note_count > 0 {
+                ranges.push(range);
             }
         }
-        (notes, total)
+        ranges
     }
 }

@@ -1,10 +1,11 @@
 //! The issuer's interface for its operator and for members' gateways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Blinding, PublicKey, Signature, impl_redacted_debug};
+use vireo_crypto::{Blinding, Commitment, PublicKey, Signature, impl_redacted_debug};
 use vireo_market::{Asset, Distribution, InstrumentId, MemberId};
 use vireo_protocol::{
     AssetId, Nullifier, PaymentAuthorization,
+    rpc::OriginRange,
     wire::{Channel, Message},
 };
 
@@ -37,14 +38,23 @@ pub struct NewDeposit {
     pub amount: u64,
 }
 
-/// Opens the commitment that settlement nodes have attested as a member's holding at a coupon's record time.
+/// The commitment to a holding's notes in `origins`, with the settlement nodes' signatures.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AttestedPart {
+    pub origins: OriginRange,
+    pub total: Commitment,
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+/// Opens the sum of the commitments that settlement nodes have attested as a member's holding at a coupon's record time.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CouponClaim {
     pub distribution: Distribution,
     pub account: PublicKey,
     pub face: u64,
     pub blinding: Blinding,
-    pub signatures: Vec<(PublicKey, Signature)>,
+    /// Their ranges ascend and are disjoint.
+    pub parts: Vec<AttestedPart>,
 }
 
 /// How far an announced coupon or redemption is paid, in minor units.

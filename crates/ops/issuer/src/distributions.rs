@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::CryptoRng;
-use vireo_crypto::{Digest, Opening, PublicKey, SignatureBatch};
+use vireo_crypto::{Digest, Opening, Point, PublicKey, SignatureBatch};
 use vireo_market::{
     Asset, BondInstrument, Coupon, CouponRecord, CouponVersions, Distribution, InstrumentId, MAX_AMOUNT,
 };
@@ -16,7 +16,7 @@ use vireo_protocol::{
 use vireo_prover::{PayoutDraft, Remittance};
 
 use crate::{
-    api::{CouponClaim, DistributionStatus, IssuerError},
+    api::{AttestedPart, CouponClaim, DistributionStatus, IssuerError},
     book::PaidTotals,
     operation::Operation,
     requests::Admission,
@@ -117,8 +117,7 @@ impl Admission<'_> {
         claim: CouponClaim,
         rng: &mut impl CryptoRng,
     ) -> Option<Operation> {
-        let (signer, CouponClaim { distribution, account, face, blinding, signatures }) =
-            (self.signer, claim);
+        let (signer, CouponClaim { distribution, account, face, blinding, parts }) = (self.signer, claim);
         let payee =
             signer.market.get_member_by_account(&account).filter(|member| member.gateway == *caller)?.address;
         let (bond, recorded) =
@@ -135,20 +134,23 @@ impl Admission<'_> {
             return None;
         }
         let tag = derive_tag(&distribution);
-        let total = Opening::new(face, blinding).commit();
-        let digest = HoldingStatement { account, ledger_time_ms: record_time_ms, asset: bond.asset, total }
-            .compute_digest(signer.configuration.get_network_id());
-        let (mut batch, mut signature_count) = (SignatureBatch::new(), 0);
-        for (node, signature) in signer
-            .configuration
-            .settlement_nodes
-            .iter()
-            .filter_map(|node| signatures.iter().find(|(key, _)| key == node))
-        {
-            batch.add(node, &digest, signature);
-            signature_count += 1;
+        let (mut batch, mut sum) = (SignatureBatch::new(), Point::default());
+        for &AttestedPart { origins, total, ref signatures } in &parts {
+            let digest =
+                HoldingStatement { account, ledger_time_ms: record_time_ms, asset: bond.asset, total }
+                    .compute_digest(signer.configuration.get_network_id(), origins);
+            let nodes = signer.configuration.settlement_nodes.iter();
+            let signatures =
+                Vec::from_iter(nodes.filter_map(|node| signatures.iter().find(|(key, _)| key == node)));
+            (signatures.len() >= HOLDING_SIGNATURE_COUNT && origins.first <= origins.last).then_some(())?;
+            signatures.into_iter().for_each(|(node, signature)| batch.add(node, &digest, signature));
+            sum += total.decompress().ok()?;
         }
-        (signature_count >= HOLDING_SIGNATURE_COUNT && batch.verify(rng).is_ok()).then_some(())?;
+        let is_valid = !parts.is_empty()
+            && parts.is_sorted_by(|earlier, later| earlier.origins.last < later.origins.first)
+            && sum.compress() == Opening::new(face, blinding).commit()
+            && batch.verify(rng).is_ok();
+        is_valid.then_some(())?;
         let payout = PayoutDraft { payee, amounts: vec![(bond.cash_asset, coupon.compute_amount(face)?)] };
         let remittance =
             Remittance::Coupon { id: distribution.to_string(), distribution, record_time_ms, face };

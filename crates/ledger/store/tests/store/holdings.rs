@@ -6,7 +6,7 @@ use vireo_ledger_access::HoldingAttestor;
 use vireo_ledger_rules::{Ledger, MemoryStorage};
 use vireo_protocol::{
     Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
-    rpc::{HoldingQuery, Query, ReadResult},
+    rpc::{HoldingQuery, OriginRange, Query, ReadResult},
 };
 use vireo_prover::testing::derive_test_keys;
 use vireo_store::{Store, StoreOptions};
@@ -73,7 +73,12 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
             store.apply_block(block).and_then(|()| store.sync()).unwrap();
         }
         let is_attested = |ledger_time_ms, note: Note, count| {
-            let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body; count] };
+            let query = HoldingQuery {
+                account: note.owner,
+                ledger_time_ms,
+                notes: vec![note.body; count],
+                origins: OriginRange::FULL,
+            };
             let result = HoldingAttestor::default().attest_holdings(
                 &reader,
                 model.configuration.get_network_id(),
@@ -115,7 +120,12 @@ fn attest_the_same_notes_while_checkpoints_are_being_written() {
         store.apply_block(block).and_then(|()| store.sync()).unwrap();
         // From block index 40 on, the claims that were pending at the record time are final.
         for (note, is_held) in notes.values().filter(|_| index >= 40) {
-            let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body] };
+            let query = HoldingQuery {
+                account: note.owner,
+                ledger_time_ms,
+                notes: vec![note.body],
+                origins: OriginRange::FULL,
+            };
             let result =
                 HoldingAttestor::default().attest_holdings(&reader, network_id, &signing_key, &query);
             assert_eq!(
@@ -144,6 +154,7 @@ fn continue_a_scan_beyond_the_record_limit_with_each_repeated_query() {
         account,
         ledger_time_ms,
         notes: list_notes(true).chain(list_notes(false).take(false_note_count)).collect(),
+        origins: OriginRange::FULL,
     });
     let mut apply_block = |block| store.apply_block(block).and_then(|()| store.sync()).unwrap();
     let mut blocks = model.blocks.iter().map(|(_, block)| block);
@@ -161,6 +172,30 @@ fn continue_a_scan_beyond_the_record_limit_with_each_repeated_query() {
 
     assert_eq!([answers[0], answers[59]], [[false, false], [true, false]]);
     assert!(answers.is_sorted() && answers.iter().all(|[_, is_attested]| !is_attested), "{answers:?}");
+}
+
+#[test]
+fn attest_a_note_only_within_the_range_of_its_origin() {
+    let (model, directory) = (Model::new(5, 20), tempfile::tempdir().unwrap());
+    let (mut store, reader) =
+        Store::open_with(directory.path(), model.configuration.clone(), SMALL_OPTIONS).unwrap();
+    for (_, block) in &model.blocks {
+        store.apply_block(block).and_then(|()| store.sync()).unwrap();
+    }
+    let ledger_time_ms = model.blocks[10].1.header.ledger_time_ms;
+    let (note, _) =
+        classify_notes(&model, ledger_time_ms).into_values().find(|(_, is_held)| *is_held).unwrap();
+    let signing_key = vireo_crypto::SigningKey::from_secret(&vireo_crypto::Secret::from_bytes([1; 32]));
+    let prefix = note.body.get_origin_prefix();
+    for (first, last, expected) in
+        [(prefix, prefix, true), (0, prefix - 1, false), (prefix + 1, u64::MAX, false)]
+    {
+        let origins = OriginRange { first, last };
+        let query = HoldingQuery { account: note.owner, ledger_time_ms, notes: vec![note.body], origins };
+        let network_id = model.configuration.get_network_id();
+        let result = HoldingAttestor::default().attest_holdings(&reader, network_id, &signing_key, &query);
+        assert_eq!(matches!(result.unwrap(), ReadResult::Holdings(_)), expected, "{origins:?}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use vireo_crypto::{Digest, PublicKey, Signature};
 use vireo_protocol::{
     AssetId,
-    rpc::{HoldingQuery, HoldingStatement, MAX_NOTES_PER_HOLDING_QUERY},
+    rpc::{HoldingQuery, HoldingStatement, MAX_NOTES_PER_HOLDING_QUERY, OriginRange},
 };
 
 use super::entitlements::Entitlement;
@@ -19,6 +19,7 @@ const REQUEST_TIMEOUT_MS: u64 = 10_000;
 struct Request {
     account: AccountIndex,
     record_time_ms: u64,
+    origins: OriginRange,
     /// The digest of each asset's statement.
     digests: BTreeMap<AssetId, Digest>,
     deadline_ms: u64,
@@ -31,10 +32,14 @@ pub(super) struct Attestations {
     requests: BTreeMap<u64, Request>,
 }
 
-fn list_unattested(context: &Context, account: AccountIndex) -> impl Iterator<Item = &Entitlement> {
+/// Returns each entitlement that lacks signatures, with the first range that does.
+fn list_unattested(
+    context: &Context,
+    account: AccountIndex,
+) -> impl Iterator<Item = (&Entitlement, OriginRange)> {
     let coupons = context.accounts[account].entitlements.coupons.iter();
-    coupons.filter(|entitlement| {
-        entitlement.holding.is_final() && !entitlement.is_attested(&context.configuration)
+    coupons.filter_map(|entitlement| {
+        Some((entitlement, entitlement.find_unattested_range(&context.configuration)?))
     })
 }
 
@@ -44,7 +49,7 @@ impl Attestations {
         if self.queue.is_empty() {
             for account in 0..context.complete_account_count {
                 for key in list_unattested(context, account)
-                    .map(|entitlement| (account, entitlement.coupon.record_time_ms))
+                    .map(|(entitlement, _)| (account, entitlement.coupon.record_time_ms))
                 {
                     let is_requested = self
                         .requests
@@ -65,10 +70,14 @@ impl Attestations {
         {
             let (key, mut notes, mut digests) =
                 (context.accounts[account].keys.get_account(), Vec::new(), BTreeMap::new());
-            for Entitlement { coupon, holding, .. } in list_unattested(context, account)
-                .filter(|entitlement| entitlement.coupon.record_time_ms == record_time_ms)
+            let list_due = || {
+                list_unattested(context, account)
+                    .filter(|(entitlement, _)| entitlement.coupon.record_time_ms == record_time_ms)
+            };
+            let Some((_, origins)) = list_due().next() else { continue };
+            for (Entitlement { coupon, holding, .. }, _) in list_due().filter(|(_, range)| *range == origins)
             {
-                let (held_notes, total) = holding.select_notes();
+                let (held_notes, total) = holding.select_notes(origins);
                 if !digests.contains_key(&coupon.asset)
                     && notes.len() + held_notes.len() <= MAX_NOTES_PER_HOLDING_QUERY
                 {
@@ -80,18 +89,19 @@ impl Attestations {
                     };
                     digests.insert(
                         coupon.asset,
-                        statement.compute_digest(context.configuration.get_network_id()),
+                        statement.compute_digest(context.configuration.get_network_id(), origins),
                     );
                     notes.extend(held_notes);
                 }
             }
             if !digests.is_empty() {
                 let request_id = context.ledger.request_attestations(
-                    HoldingQuery { account: key, ledger_time_ms: record_time_ms, notes },
+                    HoldingQuery { account: key, ledger_time_ms: record_time_ms, notes, origins },
                     &mut context.effects.outbox,
                 );
                 let deadline_ms = context.now_ms + REQUEST_TIMEOUT_MS;
-                self.requests.insert(request_id, Request { account, record_time_ms, digests, deadline_ms });
+                self.requests
+                    .insert(request_id, Request { account, record_time_ms, origins, digests, deadline_ms });
             }
         }
     }
@@ -117,9 +127,10 @@ impl Attestations {
                 && let Some(signature) = signatures.get(&asset)
             {
                 if node.verify(&request.digests[&asset], signature).is_ok() {
-                    entitlement.signatures.insert(node, *signature);
+                    entitlement.add_signature(request.origins, node, *signature);
                 }
-                is_complete &= entitlement.is_attested(&context.configuration);
+                is_complete &=
+                    entitlement.find_unattested_range(&context.configuration) != Some(request.origins);
             }
         }
         if is_complete {

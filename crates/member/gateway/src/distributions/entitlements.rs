@@ -3,13 +3,20 @@
 //! They are a function of the account's stream and the market's history, so a gateway that was stopped, or that has
 //! lost its disk, finds the same ones when it catches up.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{PublicKey, Signature};
+use vireo_issuer::api::{AttestedPart, CouponClaim};
 use vireo_market::{Distribution, Market};
-use vireo_protocol::{AssetId, ChangeAction, Configuration, Event, Nullifier, rpc::HOLDING_SIGNATURE_COUNT};
+use vireo_protocol::{
+    AssetId, ChangeAction, Configuration, Event, Nullifier,
+    rpc::{HOLDING_SIGNATURE_COUNT, OriginRange},
+};
 use vireo_prover::AccountKeys;
 use vireo_wallet::{Holding, Wallet};
 
@@ -28,14 +35,70 @@ pub(super) struct RecordedCoupon {
 pub(super) struct Entitlement {
     pub coupon: RecordedCoupon,
     pub holding: Holding,
-    /// The settlement nodes' verified signatures over the holding.
-    pub signatures: BTreeMap<PublicKey, Signature>,
+    /// The settlement nodes' verified signatures over a holding that fits one query.
+    signatures: Signatures,
+    /// The ranges in which the final holding is attested.
+    #[borsh(skip)]
+    ranges: OnceLock<Vec<OriginRange>>,
+    /// The signatures over each part of a larger holding, by the start of its range. A restart requests them again.
+    #[borsh(skip)]
+    part_signatures: BTreeMap<u64, Signatures>,
 }
 
+type Signatures = BTreeMap<PublicKey, Signature>;
+
 impl Entitlement {
-    pub fn is_attested(&self, configuration: &Configuration) -> bool {
-        let signers = configuration.settlement_nodes.iter().filter(|node| self.signatures.contains_key(node));
-        signers.count() >= HOLDING_SIGNATURE_COUNT
+    /// Returns nothing until the holding is final.
+    fn list_ranges(&self) -> &[OriginRange] {
+        if self.holding.is_final() {
+            self.ranges.get_or_init(|| self.holding.partition_origins())
+        } else {
+            &[]
+        }
+    }
+
+    fn find_signatures(&self, range: OriginRange) -> Option<&Signatures> {
+        if range == OriginRange::FULL {
+            Some(&self.signatures)
+        } else {
+            self.part_signatures.get(&range.first)
+        }
+    }
+
+    pub fn add_signature(&mut self, range: OriginRange, node: PublicKey, signature: Signature) {
+        match range {
+            OriginRange::FULL => self.signatures.insert(node, signature),
+            _ => self.part_signatures.entry(range.first).or_default().insert(node, signature),
+        };
+    }
+
+    /// Returns the first range of a final holding that lacks signatures.
+    pub fn find_unattested_range(&self, configuration: &Configuration) -> Option<OriginRange> {
+        let count_signers = |signatures: &Signatures| {
+            configuration.settlement_nodes.iter().filter(|node| signatures.contains_key(node)).count()
+        };
+        let mut ranges = self.list_ranges().iter().copied();
+        ranges.find(|range| self.find_signatures(*range).map_or(0, count_signers) < HOLDING_SIGNATURE_COUNT)
+    }
+
+    /// Returns `None` unless the whole holding is attested.
+    pub fn create_claim(&self, configuration: &Configuration, account: PublicKey) -> Option<CouponClaim> {
+        if !self.holding.is_final() || self.find_unattested_range(configuration).is_some() {
+            return None;
+        }
+        let create_part = |&origins: &OriginRange| AttestedPart {
+            origins,
+            total: self.holding.select_notes(origins).1.commit(),
+            signatures: self.find_signatures(origins).cloned().into_iter().flatten().collect(),
+        };
+        let (_, total) = self.holding.select_notes(OriginRange::FULL);
+        Some(CouponClaim {
+            distribution: self.coupon.distribution.clone(),
+            account,
+            face: total.get_amount()?,
+            blinding: total.blinding,
+            parts: self.list_ranges().iter().map(create_part).collect(),
+        })
     }
 }
 
@@ -125,6 +188,8 @@ impl Entitlements {
                     coupon: coupon.clone(),
                     holding,
                     signatures: BTreeMap::new(),
+                    ranges: OnceLock::new(),
+                    part_signatures: BTreeMap::new(),
                 });
             }
         }

@@ -10,7 +10,7 @@ mod wallet_history;
 use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{PublicKey, Signature};
-use vireo_issuer::api::{CouponClaim, IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
+use vireo_issuer::api::{IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
 use vireo_market::{CouponRecord, Distribution, Request, list_market_commitments};
 use vireo_protocol::{DateBound, Receipt};
 
@@ -205,20 +205,13 @@ impl Distributions {
         announcements.extend(page.into_iter().take(MAX_ANNOUNCEMENTS_PER_ISSUER - announcements.len()));
         let (mut claims, mut payable_coupons) = (Vec::new(), BTreeMap::new());
         for account in context.accounts.iter() {
-            for entitlement @ Entitlement { coupon, holding, signatures } in &account.entitlements.coupons {
+            for entitlement @ Entitlement { coupon, .. } in &account.entitlements.coupons {
                 if coupon.issuer == issuer
                     && *(payable_coupons.entry(&coupon.distribution))
                         .or_insert_with(|| is_payable(context, announcements, &coupon.distribution))
-                    && entitlement.is_attested(&context.configuration)
                 {
-                    let (_, total) = holding.select_notes();
-                    claims.extend(total.get_amount().map(|face| CouponClaim {
-                        distribution: coupon.distribution.clone(),
-                        account: account.keys.get_account(),
-                        face,
-                        blinding: total.blinding,
-                        signatures: signatures.clone().into_iter().collect(),
-                    }));
+                    claims
+                        .extend(entitlement.create_claim(&context.configuration, account.keys.get_account()));
                 }
             }
         }

@@ -2,17 +2,19 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use vireo_crypto::ProofScheme;
+use vireo_crypto::{Opening, ProofScheme};
 use vireo_gateway::api::*;
 use vireo_issuer::api::{
-    CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, MovementFilter,
+    AttestedPart, CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse,
+    MovementFilter,
 };
 use vireo_market::{
     BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS,
     RollSchedule,
 };
 use vireo_protocol::{
-    ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission, wire::Envelope,
+    ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission,
+    rpc::OriginRange, wire::Envelope,
 };
 use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_key, derive_test_keys};
 
@@ -360,10 +362,19 @@ fn reveal_no_holding_before_the_announcement_and_pay_no_altered_claim() {
     DEALERS.into_iter().for_each(|dealer| fixture.simulation.pause_node(get_gateway(dealer)));
     fixture.simulation.set_message_filter(|_, _| true);
     let event_count = fixture.committee.list_events().len();
+    let repeated_signers =
+        AttestedPart { signatures: claim.parts[0].signatures[..5].repeat(2), ..claim.parts[0].clone() };
+    let opening = Opening::new(claim.face, claim.blinding);
+    let (face, blinding) = (2 * claim.face, (opening + opening).blinding);
+    let create_half =
+        |first, last| AttestedPart { origins: OriginRange { first, last }, ..claim.parts[0].clone() };
+    let halves = vec![create_half(0, u64::MAX / 2), create_half(u64::MAX / 2 + 1, u64::MAX)];
 
     for (member, altered_claim) in [
+        (DEALERS[0], CouponClaim { face, blinding, parts: vec![claim.parts[0].clone(); 2], ..claim.clone() }),
+        (DEALERS[0], CouponClaim { face, blinding, parts: halves, ..claim.clone() }),
         (DEALERS[0], CouponClaim { face: claim.face + 1, ..claim.clone() }),
-        (DEALERS[0], CouponClaim { signatures: claim.signatures[..5].repeat(2), ..claim.clone() }),
+        (DEALERS[0], CouponClaim { parts: vec![repeated_signers], ..claim.clone() }),
         (CLIENT, CouponClaim { account: derive_test_key(CLIENT), ..claim.clone() }),
     ] {
         assert_eq!(send_claim(&mut fixture, member, altered_claim), event_count);
@@ -818,7 +829,6 @@ fn refuse_to_repeat_a_decision_with_another_reference() {
 }
 
 #[test]
-#[should_panic(expected = "the coupon omits a part of the holding")]
 fn pay_the_coupon_on_more_notes_than_one_attestation_covers() {
     let mut fixture = create_fixture(1);
     (0..9).for_each(|_| fixture.deposit_notes(DEALERS[0], BOND_ID, &[MILLION; 4_000]));
