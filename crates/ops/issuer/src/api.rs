@@ -57,6 +57,16 @@ pub struct CouponClaim {
     pub parts: Vec<AttestedPart>,
 }
 
+/// Bonds in a withdrawal that was pending at `record_time_ms`, and that their issuer then rejected.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RefundClaim {
+    pub distribution: Distribution,
+    pub record_time_ms: u64,
+    pub withdrawal: Nullifier,
+    pub account: PublicKey,
+    pub face: u64,
+}
+
 /// How far an announced coupon or redemption is paid, in minor units.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DistributionStatus {
@@ -69,6 +79,7 @@ pub struct DistributionStatus {
 }
 
 impl_redacted_debug!(CouponClaim);
+impl_redacted_debug!(RefundClaim);
 impl_redacted_debug!(DistributionStatus);
 impl_redacted_debug!(Issuance);
 impl_redacted_debug!(NewDeposit);
@@ -100,10 +111,12 @@ pub enum IssuerCall {
     Announce(Distribution),
     /// For the operator.
     ListDistributions(InstrumentId),
-    /// For members' gateways.
+    /// For members' gateways and other issuers.
     ListAnnouncements { first_index: u64 },
     /// For the holders' gateway, which repeats a claim until the ledger shows its payment. It has no reply.
     ClaimCoupons(Vec<CouponClaim>),
+    /// For the issuer of the bonds, which repeats a claim until [`IssuerReply::RefundClaimsClosed`] lists it.
+    ClaimRefundCoupons(Vec<RefundClaim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -208,6 +221,8 @@ pub enum IssuerReply {
         /// The present supply of each of their assets, and what they add to it.
         supplies: Vec<(Asset, u128, u128)>,
     },
+    /// The claims that the ledger has paid, or that their coupon's announcement does not cover.
+    RefundClaimsClosed(Vec<RefundClaim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

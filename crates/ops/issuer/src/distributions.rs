@@ -16,10 +16,11 @@ use vireo_protocol::{
 use vireo_prover::{PayoutDraft, Remittance};
 
 use crate::{
-    api::{AttestedPart, CouponClaim, DistributionStatus, IssuerError},
+    api::{AttestedPart, CouponClaim, DistributionStatus, IssuerError, RefundClaim},
     book::PaidTotals,
     operation::Operation,
     requests::Admission,
+    signer::Signer,
 };
 
 /// A bond whose currency this issuer issues.
@@ -157,47 +158,69 @@ impl Admission<'_> {
         Some(Operation::from_payout(signer, tag, payout, remittance))
     }
 
-    /// Returns the due coupons on withdrawals that were pending at a record time and then rejected, unless they are paid or pending.
+    /// Returns a claim for each coupon at whose record time a rejected withdrawal was pending, with the issuer that pays it.
     ///
     /// No wallet held those bonds at that time, so no gateway can claim them.
-    pub fn create_refund_coupons(&self) -> Vec<Operation> {
-        let (signer, mut operations) = (self.signer, Vec::new());
+    pub fn list_refund_claims(&self) -> Vec<(PublicKey, RefundClaim)> {
+        let (Signer { market, configuration, .. }, mut claims) = (self.signer, Vec::new());
         for (withdrawal, pending_times_ms) in self.book.list_refunded_withdrawals() {
-            let Some(Asset::Bond(id)) = signer.market.get_asset(&withdrawal.asset) else { continue };
-            let create_operation = |record: CouponRecord| {
-                let distribution =
-                    Distribution { instrument: id.clone(), coupon_date: Some(record.coupon.date) };
-                let recorded = self.find_recorded_coupon(&distribution)?;
-                let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
-                let tag = signer
-                    .keys
-                    .viewing_key
-                    .0
-                    .derive_digest("vireo/refund-coupon-tag", &(&distribution, withdrawal.nullifier));
-                let is_due = self.book.are_refunds_announced(&recorded.announcement_names)
-                    && pending_times_ms.contains(&record_time_ms)
-                    && coupon.date <= signer.market.settlement_date;
-                let face = withdrawal.amount.filter(|_| is_due && !self.is_deposit_known(&tag))?;
-                let payout = PayoutDraft {
-                    payee: signer.market.get_member_by_account(&withdrawal.account)?.address,
-                    amounts: vec![(self.find_bond(id).ok()?.cash_asset, coupon.compute_amount(face)?)],
-                };
-                let remittance = Remittance::RefundCoupon {
-                    id: distribution.to_string(),
-                    distribution,
+            let Some(Asset::Bond(id)) = market.get_asset(&withdrawal.asset) else { continue };
+            let create_claim = |CouponRecord { coupon, record_time_ms }| {
+                let cash_asset = market.get_asset_id(&market.get_instrument(id)?.get_cash_asset())?;
+                let claim = RefundClaim {
+                    distribution: Distribution { instrument: id.clone(), coupon_date: Some(coupon.date) },
                     record_time_ms,
-                    face,
+                    withdrawal: withdrawal.nullifier,
+                    account: withdrawal.account,
+                    face: withdrawal.amount?,
                 };
-                Some(Operation::from_payout(signer, tag, payout, remittance))
+                Some((configuration.issuers[cash_asset.get_issuer_index()], claim))
             };
-            let records = signer.market.list_recorded_coupons(&signer.configuration, id).into_iter();
-            operations.extend(
+            let records = market.list_recorded_coupons(configuration, id).into_iter();
+            claims.extend(
                 records
                     .filter(|record| pending_times_ms.contains(&record.record_time_ms))
-                    .filter_map(create_operation),
+                    .filter_map(create_claim),
             );
         }
-        operations
+        claims
+    }
+
+    fn derive_refund_tag(&self, claim: &RefundClaim) -> Digest {
+        (self.signer.keys.viewing_key.0)
+            .derive_digest("vireo/refund-coupon-tag", &(&claim.distribution, claim.withdrawal))
+    }
+
+    /// Returns the payment of a `claim` that the bond's issuer has made, if it is due, and neither paid nor pending.
+    pub fn create_refund_coupon(&self, caller: &PublicKey, claim: RefundClaim) -> Option<Operation> {
+        let (signer, tag) = (self.signer, self.derive_refund_tag(&claim));
+        let RefundClaim { distribution, account, face, .. } = claim;
+        let (bond, recorded) =
+            (self.find_bond(&distribution.instrument).ok()?, self.find_recorded_coupon(&distribution)?);
+        let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
+        let is_due = signer.configuration.issuers[bond.asset.get_issuer_index()] == *caller
+            && distribution.coupon_date == Some(recorded.record.coupon.date)
+            && claim.record_time_ms == record_time_ms
+            && self.book.are_refunds_announced(&recorded.announcement_names)
+            && coupon.date <= signer.market.settlement_date;
+        (is_due && !self.is_deposit_known(&tag)).then_some(())?;
+        let payout = PayoutDraft {
+            payee: signer.market.get_member_by_account(&account)?.address,
+            amounts: vec![(bond.cash_asset, coupon.compute_amount(face)?)],
+        };
+        let remittance =
+            Remittance::RefundCoupon { id: distribution.to_string(), distribution, record_time_ms, face };
+        Some(Operation::from_payout(signer, tag, payout, remittance))
+    }
+
+    /// Returns whether the ledger has paid `claim`, or has an announcement of its coupon that covers no refund.
+    pub fn is_refund_claim_closed(&self, claim: &RefundClaim) -> bool {
+        let key = self.signer.compute_deposit_nullifier(&self.derive_refund_tag(claim));
+        self.book.find_operation(&key).is_some()
+            || self.find_recorded_coupon(&claim.distribution).is_some_and(|recorded| {
+                self.find_paid_totals(&recorded).is_some()
+                    && !self.book.are_refunds_announced(&recorded.announcement_names)
+            })
     }
 
     fn is_deposit_known(&self, tag: &Digest) -> bool {

@@ -7,6 +7,7 @@ mod distributions;
 mod node;
 mod operation;
 mod pending;
+mod refund_claims;
 mod released_log;
 mod requests;
 mod signer;

@@ -26,11 +26,12 @@ use vireo_runtime::{Core, Effects, Input, Priority};
 use crate::{
     api::{
         CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse,
-        MAX_ANNOUNCEMENTS_PER_CALL, MAX_CLAIMS_PER_CALL, MAX_DEPOSITS_PER_CALL, NewDeposit,
+        MAX_ANNOUNCEMENTS_PER_CALL, MAX_CLAIMS_PER_CALL, MAX_DEPOSITS_PER_CALL, NewDeposit, RefundClaim,
     },
     book::Book,
     operation::{Operation, sign_operations},
     pending::PendingOperations,
+    refund_claims::RefundClaims,
     released_log::ReleasedLog,
     requests::{Admission, Caller, WaitingCalls},
     signer::Signer,
@@ -62,6 +63,8 @@ pub struct IssuerCore {
     held_updates: Vec<LedgerUpdate>,
     /// The market's sequence, and the book's count of refunds and announcements, for which all refund coupons are accepted.
     refund_coupon_version: Option<(u64, usize)>,
+    /// The refund coupons that other issuers pay.
+    refund_claims: RefundClaims,
 }
 
 impl IssuerCore {
@@ -92,6 +95,7 @@ impl IssuerCore {
             is_first_run: false,
             held_updates: Vec::new(),
             refund_coupon_version: None,
+            refund_claims: RefundClaims::default(),
         })
     }
 
@@ -175,22 +179,49 @@ impl IssuerCore {
         if !self.can_sign() || self.refund_coupon_version.replace(version) == Some(version) {
             return;
         }
-        for coupon in self.get_admission().create_refund_coupons().into_iter().map(Arc::new) {
-            match self.get_admission().check_supply(std::slice::from_ref(&coupon)) {
-                Ok(_) => self.pending.add_operation(coupon),
-                Err(_) => self.refund_coupon_version = None,
+        let own_account = self.signer.keys.get_account();
+        for (issuer, claim) in self.get_admission().list_refund_claims() {
+            if issuer != own_account {
+                self.refund_claims.add_claim(issuer, claim);
+            } else if self.accept_refund_claim(&own_account, claim).is_err() {
+                self.refund_coupon_version = None;
             }
         }
     }
 
+    /// Fails if the coupon is due, but exceeds the limit of the supply.
+    fn accept_refund_claim(&mut self, caller: &PublicKey, claim: RefundClaim) -> Result<(), IssuerError> {
+        if let Some(coupon) = self.get_admission().create_refund_coupon(caller, claim).map(Arc::new) {
+            self.get_admission().check_supply(std::slice::from_ref(&coupon))?;
+            self.pending.add_operation(coupon);
+        }
+        Ok(())
+    }
+
+    /// Returns the claims that are closed. The caller repeats the others.
+    fn accept_refund_claims(&mut self, caller: &PublicKey, claims: Vec<RefundClaim>) -> Vec<RefundClaim> {
+        let mut closed_claims = Vec::new();
+        let can_accept = self.can_sign() && self.pending.count_operations() < MAX_OPERATIONS_FOR_CLAIMS;
+        for claim in claims.into_iter().take(if can_accept { MAX_CLAIMS_PER_CALL } else { 0 }) {
+            if self.get_admission().is_refund_claim_closed(&claim) {
+                closed_claims.push(claim);
+            } else {
+                _ = self.accept_refund_claim(caller, claim);
+            }
+        }
+        closed_claims
+    }
+
     fn execute_call(&mut self, caller: Caller, call: IssuerCall) -> CallResult {
+        let is_issuer = self.signer.configuration.issuers.contains(&caller.0);
         let reply = match (call, self.complete) {
             (IssuerCall::Probe, _) => IssuerReply::Reachable,
             (IssuerCall::Countersign(payment), _) => {
                 IssuerReply::Countersigned(self.countersign_payment(&caller.0, &payment)?)
             }
             (IssuerCall::ListAnnouncements { first_index }, _)
-                if self.signer.market.members.iter().any(|member| member.gateway == caller.0) =>
+                if is_issuer
+                    || self.signer.market.members.iter().any(|member| member.gateway == caller.0) =>
             {
                 let announcements = self
                     .book
@@ -199,7 +230,12 @@ impl IssuerCore {
                     .skip(usize::try_from(first_index).unwrap_or(usize::MAX));
                 IssuerReply::Announcements(announcements.take(MAX_ANNOUNCEMENTS_PER_CALL).cloned().collect())
             }
-            (IssuerCall::ListAnnouncements { .. }, _) => return Err(IssuerError::Unauthorized),
+            (IssuerCall::ClaimRefundCoupons(claims), _) if is_issuer => {
+                IssuerReply::RefundClaimsClosed(self.accept_refund_claims(&caller.0, claims))
+            }
+            (IssuerCall::ListAnnouncements { .. } | IssuerCall::ClaimRefundCoupons(_), _) => {
+                return Err(IssuerError::Unauthorized);
+            }
             (IssuerCall::ClaimCoupons(claims), _) => {
                 self.accept_claims(&caller.0, claims);
                 return Ok(None);
@@ -357,6 +393,11 @@ impl Core for IssuerCore {
                 let updates = self.ledger.handle_message(now_ms, &envelope);
                 self.handle_updates(updates);
             }
+            Input::Message(envelope) if envelope.channel == Channel::IssuerResponse => {
+                if let Ok(IssuerResponse { result: Ok(reply), .. }) = envelope.decode() {
+                    self.refund_claims.handle_reply(&self.signer, envelope.peer, reply, &mut effects.outbox);
+                }
+            }
             Input::Message(envelope) => self.handle_request(&envelope, effects),
             Input::Connected(_) => {}
             Input::Disconnected(peer) => self.ledger.handle_disconnect(now_ms, &peer),
@@ -372,6 +413,7 @@ impl Core for IssuerCore {
         self.handle_updates(updates);
         self.calls.answer_calls(&self.book, &mut effects.outbox);
         self.accept_refund_coupons();
+        self.refund_claims.poll_issuers(now_ms, &mut effects.outbox);
         self.start_attempts(effects);
     }
 
