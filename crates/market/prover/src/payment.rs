@@ -82,7 +82,8 @@ pub fn create_payment(
 /// Returns the signed and proved payment. A withdrawal still needs its issuer's signature.
 ///
 /// The outputs of each payout are shuffled, so that an index reveals neither the change nor the rank of an amount.
-/// `remittance` goes into the first payout's memo, unless the ledger's rules have no room for one.
+/// `remittance` goes into the first payout's memo, unless the ledger's rules have no room for one. A withdrawal then gets
+/// an output of zero instead: see [`crate::PaymentTerms::takes_decision`].
 pub fn create_payment_with_remittance(
     keys: &AccountKeys,
     configuration: &Configuration,
@@ -90,6 +91,13 @@ pub fn create_payment_with_remittance(
     remittance: Option<Remittance>,
     rng: &mut impl CryptoRng,
 ) -> Result<Payment, PaymentError> {
+    if draft.kind == PaymentKind::Withdrawal
+        && remittance.is_some()
+        && !configuration.get_rules().allows_remittances()
+        && let Some(PayoutDraft { amounts, .. }) = draft.payouts.first_mut()
+    {
+        amounts.extend(amounts.first().map(|&(asset, _)| (asset, 0)));
+    }
     draft.payouts.iter_mut().for_each(|payout| payout.amounts.shuffle(rng));
     let openings = create_output_openings(&draft, rng)?;
     let nullifier =

@@ -169,9 +169,18 @@ impl PaymentTerms {
                     |(id, asset, amount)| TermsItem { id: Some(id), asset, amount: Some(amount) };
                 deposits.iter().cloned().map(create_item).collect()
             }
-            remittance => list_totals(remittance.as_ref().and_then(Remittance::get_labels).unzip().0),
+            // The decision of a withdrawal that has no id has an empty one.
+            remittance => list_totals(
+                remittance.as_ref().and_then(Remittance::get_labels).unzip().0.filter(|id| !id.is_empty()),
+            ),
         };
         Self { payee: payouts[0].owner, items, note_amounts, remittance }
+    }
+
+    /// Returns whether the issuer must decide this withdrawal. One of release 0.1 was paid out without a decision, and has
+    /// neither a remittance nor an output of zero.
+    pub fn takes_decision(&self) -> bool {
+        self.remittance.is_some() || self.note_amounts.contains(&0)
     }
 
     pub fn get_reference(&self) -> &str {

@@ -192,7 +192,7 @@ pub struct Movement {
     /// The issuer's id of a deposit, or the member's of a withdrawal. `None` if it was signed under rules 1.
     pub id: Option<String>,
     pub reference: String,
-    /// Present for a withdrawal that has an `id`.
+    /// Present for a withdrawal that [takes a decision](vireo_prover::PaymentTerms::takes_decision).
     pub status: Option<WithdrawalStatus>,
 }
 

@@ -70,6 +70,8 @@ pub(crate) struct Book {
     movements: Vec<Movement>,
     /// The indexes in `movements` of each withdrawal that has a status.
     withdrawals: BTreeMap<Nullifier, Range<usize>>,
+    /// Each withdrawal without a remittance that has a status, by the nullifier of its decision, which may have none either.
+    unlabeled_withdrawals: BTreeMap<Nullifier, Nullifier>,
     /// Whether each decided withdrawal is approved, and the reference of that decision.
     decisions: BTreeMap<Nullifier, (bool, String)>,
     /// Each rejected withdrawal, with the ledger time of its refund.
@@ -183,6 +185,16 @@ impl Book {
         effects: &PaymentEffects,
         terms: &PaymentTerms,
     ) -> Vec<Nullifier> {
+        let decision =
+            self.unlabeled_withdrawals.remove(&effects.nullifier).filter(|_| terms.remittance.is_none());
+        let decision_terms = decision.map(|withdrawal| {
+            let (is_approved, id, reference) = (terms.payee == effects.sender, String::new(), String::new());
+            PaymentTerms {
+                remittance: Some(Remittance::Decision { withdrawal, is_approved, id, reference }),
+                ..terms.clone()
+            }
+        });
+        let terms = decision_terms.as_ref().unwrap_or(terms);
         let is_batch = matches!(terms.remittance, Some(Remittance::Deposits(_)));
         let record_operation = |items: &[TermsItem]| {
             let key = match &items[0].id {
@@ -276,7 +288,11 @@ impl Book {
         let first_index = self.movements.len();
         self.add_movements(MovementKind::Withdrawal, effects.sender, header, effects, terms);
         // An earlier withdrawal has been paid out without any decision, so it must not be refunded.
-        if matches!(terms.remittance, Some(Remittance::Payment { .. })) {
+        if terms.takes_decision() {
+            if terms.remittance.is_none() {
+                let key = signer.compute_deposit_nullifier(&signer.derive_decision_tag(&effects.nullifier));
+                self.unlabeled_withdrawals.insert(key, effects.nullifier);
+            }
             self.withdrawals.insert(effects.nullifier, first_index..self.movements.len());
             self.set_status(&effects.nullifier, WithdrawalStatus::Pending);
         }

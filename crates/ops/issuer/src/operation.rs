@@ -92,6 +92,7 @@ impl Operation {
     }
 
     /// An approval is a deposit of zero with the nullifier of the refund, so the ledger records only one of the two.
+    /// Without a remittance it would mean nothing to the member, so under rules 1 it goes to the issuer itself.
     pub fn from_decision(
         signer: &Signer,
         book: &Book,
@@ -102,13 +103,17 @@ impl Operation {
         check_payment_reference(&reference).map_err(IssuerError::Invalid)?;
         let movements =
             book.find_withdrawal(&withdrawal).ok_or(IssuerError::UnknownWithdrawal(withdrawal))?;
-        let payee =
-            signer.market.get_member_by_account(&movements[0].account).ok_or(IssuerError::Busy)?.address;
+        let has_remittance = signer.configuration.get_rules().allows_remittances();
+        if !has_remittance && !reference.is_empty() {
+            return Err(create_invalid_error("a reference requires that the network has adopted rules 2"));
+        }
+        let member = signer.market.get_member_by_account(&movements[0].account).ok_or(IssuerError::Busy)?;
+        let payee = if is_approved && !has_remittance { signer.keys.address } else { member.address };
         let get_refund =
             |movement: &Movement| (movement.asset, movement.amount.filter(|_| !is_approved).unwrap_or(0));
         let payout = PayoutDraft { payee, amounts: movements.iter().map(get_refund).collect() };
         let id = movements[0].id.clone().unwrap_or_default();
-        let tag = signer.keys.viewing_key.0.derive_digest("vireo/decision-tag", &withdrawal);
+        let tag = signer.derive_decision_tag(&withdrawal);
         Ok(Self::from_payout(
             signer,
             tag,

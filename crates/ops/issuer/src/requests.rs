@@ -32,6 +32,8 @@ fn find_height(book: &Book, operation: &Operation) -> Result<Option<u64>, Issuer
         } else if !reference.is_empty() && reference != recorded_reference {
             return Err(IssuerError::OtherReference(*withdrawal, recorded_reference.clone()));
         }
+        // The payee of an approval depends on the rules under which it was made.
+        return Ok(Some(applied.height));
     }
     match applied.terms {
         Some(terms) if terms == operation.compute_terms() => Ok(Some(applied.height)),

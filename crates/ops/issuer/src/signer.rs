@@ -29,6 +29,10 @@ impl Signer {
         )
     }
 
+    pub fn derive_decision_tag(&self, withdrawal: &Nullifier) -> Digest {
+        self.keys.viewing_key.0.derive_digest("vireo/decision-tag", withdrawal)
+    }
+
     pub fn compute_top_up_nullifier(&self, account: PublicKey, operation_tag: Digest) -> Nullifier {
         BondOperation { account, change: BondChange::TopUp(0), operation_tag, expiry_ms: 0 }
             .compute_nullifier(self.configuration.get_network_id())

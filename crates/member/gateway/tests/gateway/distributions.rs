@@ -5,8 +5,8 @@ use std::{cell::RefCell, rc::Rc};
 use vireo_crypto::{Opening, ProofScheme};
 use vireo_gateway::api::*;
 use vireo_issuer::api::{
-    AttestedPart, CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse,
-    MovementFilter,
+    AttestedPart, CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, Movement,
+    MovementFilter, WithdrawalStatus,
 };
 use vireo_market::{
     BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS,
@@ -863,18 +863,46 @@ fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2(
     call_issuer(&mut fixture, IssuerCall::Announce(distribution)).unwrap();
 }
 
-#[test]
-#[should_panic(expected = "UnknownWithdrawal")]
-fn reject_a_withdrawal_that_was_signed_under_rules_1() {
-    let (mut fixture, adoption) = create_fixture_under_rules_1();
-    pay_bonds(&mut fixture, "W1", PaymentAction::Withdraw { amount: MILLION });
-    commit_change(&mut fixture, adoption, &[]);
+fn list_withdrawals(fixture: &mut Fixture) -> Vec<Movement> {
     let call =
-        IssuerCall::ListMovements { first_index: 0, max_count: 1, filter: MovementFilter::Withdrawals(None) };
-    let Ok(IssuerReply::Movements(movements)) = call_issuer(&mut fixture, call) else {
+        IssuerCall::ListMovements { first_index: 0, max_count: 9, filter: MovementFilter::Withdrawals(None) };
+    let Ok(IssuerReply::Movements(movements)) = call_issuer(fixture, call) else {
         panic!("expected movements")
     };
-    let (withdrawal, reference) = (movements[0].nullifier, String::new());
-    call_issuer(&mut fixture, IssuerCall::DecideWithdrawal { withdrawal, is_approved: false, reference })
-        .unwrap();
+    movements
+}
+
+#[test]
+fn reject_a_withdrawal_that_was_signed_under_rules_1() {
+    use WithdrawalStatus::{Approved, Pending, Rejected};
+
+    let (mut fixture, adoption) = create_fixture_under_rules_1();
+    for id in ["W0", "W1", "W2", "W3", "W0"] {
+        pay_bonds(&mut fixture, id, PaymentAction::Withdraw { amount: MILLION });
+    }
+    let withdrawals = list_withdrawals(&mut fixture);
+    assert_eq!(Vec::from_iter(withdrawals.iter().map(|movement| movement.status)), [Some(Pending); 4]);
+    let send_decision = |fixture: &mut Fixture, index: usize, is_approved| {
+        let (withdrawal, reference) = (withdrawals[index].nullifier, String::new());
+        call_issuer(fixture, IssuerCall::DecideWithdrawal { withdrawal, is_approved, reference })
+    };
+    let mut replies = vec![send_decision(&mut fixture, 0, true), send_decision(&mut fixture, 1, false)];
+    commit_change(&mut fixture, adoption, &[]);
+    fixture.run_for(1_000);
+    replies.extend([send_decision(&mut fixture, 2, true), send_decision(&mut fixture, 3, false)]);
+
+    fixture.simulation.wipe_node(derive_test_key("issuer"));
+    fixture.simulation.restart_node(derive_test_key("issuer"));
+    fixture.run_for(12_000);
+    for (index, reply) in replies.into_iter().enumerate() {
+        let is_approved = index % 2 == 0;
+        assert_eq!(send_decision(&mut fixture, index, is_approved), Ok(reply.unwrap()));
+        let opposite = send_decision(&mut fixture, index, !is_approved);
+        assert_eq!(opposite, Err(IssuerError::AlreadyDecided(withdrawals[index].nullifier)));
+    }
+    let statuses =
+        Vec::from_iter(list_withdrawals(&mut fixture).into_iter().flat_map(|movement| movement.status));
+    assert_eq!(statuses, [Approved, Rejected, Approved, Rejected]);
+    let balances = DEALERS.map(|dealer| fixture.get_balance(dealer, BOND_ID).iter().sum::<u64>());
+    assert_eq!(balances, [10 * MILLION, 8 * MILLION]);
 }
