@@ -1,7 +1,15 @@
-# Three kinds of coupon are still not paid on the ledger
+# A coupon whose record time directly follows the adoption of rules 2 is not paid on the ledger
 
-**Found by** a model review of the documented limits. All three are open, and each is reproduced only by a test that is expected to fail.
+**Found by** a model review of the documented limits.
 
-**A record time just after the adoption of rules 2.** Trades that were signed under rules 1 have no date bound, so for the quote timeout plus 10 s no instant separates
-those that include the coupon from those that do not. `pay-coupon` refuses such a coupon with its reason.
-Test: `announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2`.
+**Cause.** Trades that were signed under rules 1 have no date bound, so for the quote timeout plus 10 s no instant separates those that include the coupon from those that
+do not. `pay-coupon` refuses such a coupon with its reason.
+
+**Fix.** Decision nodes stage no market update in that time, and the ledger takes none that is not staged. `change submit` waits, so no change can record a coupon too early.
+
+**Still open** for a scheduled roll in that time. Recording the holders at the roll would pay the seller of a trade whose buyer has paid for the coupon. Recording them
+at the end of that time needs a pause of bond trading that earlier releases did not make, so their stored networks would pay the buyer of a trade without the coupon. Refusing the adoption
+would leave the roll under rules 1, which record no coupon at all.
+
+**Tests.** `stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders`. `announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2` uses a
+scheduled roll, and is expected to fail.

@@ -7,11 +7,7 @@
 **Fix.** Five decision nodes first sync the update, which they accept only with the operators' signatures for the next change. They apply it when they read the
 digest on the ledger, and all other nodes fetch it from them.
 
-**Still open.** A holder of a signed change file can submit it with a modified program, and withhold the update until any signer runs `change submit`. Bonds cannot safely
-trade meanwhile: the digest may be a roll that records a coupon, and trading through it paid coupons to the wrong party (`custodian.md`). Only a ledger rule that requires the
-decision nodes' receipts could prevent the withholding. That was not attempted.
-
 **Cost.** One more round trip and sync. Decision nodes see a signed update just before it is final, or although another change then takes its number.
 
 **Test.** `submit_no_market_change_before_the_decision_nodes_have_its_update`, `trade_a_bond_after_a_change_whose_submitter_stopped_before_it_was_final`,
-`keep_a_staged_update_across_a_restart`. `trade_a_bond_while_a_modified_submitter_withholds_an_update` is expected to fail.
+`keep_a_staged_update_across_a_restart`.

@@ -21,7 +21,7 @@ use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, ReadError, VerifiedRead};
 use vireo_protocol::{
     BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Receipt,
-    Signed, SignedChange, StateKey, StateValue, Stream, Submission,
+    Signed, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCapability,
@@ -101,10 +101,13 @@ impl LedgerReader {
         self.client.add_capability(capability);
     }
 
-    /// Submits `signed` until the ledger has a change with its number, and returns the configuration with that change.
-    pub async fn submit_change(&mut self, signed: &SignedChange) -> Result<Arc<Configuration>> {
-        let submission = EncodedSubmission::new(&Submission::Change(Box::new(signed.clone())));
-        let (number, deadline) = (signed.change.number, Instant::now() + self.timeout);
+    /// Repeats `submission` until the ledger has a change with its `number`, and returns the configuration with that change.
+    pub async fn submit_change(
+        &mut self,
+        number: u32,
+        submission: &Submission,
+    ) -> Result<Arc<Configuration>> {
+        let (submission, deadline) = (EncodedSubmission::new(submission), Instant::now() + self.timeout);
         let mut resend_at = Instant::now();
         self.client.subscribe_to_changes();
         while self.get_configuration().get_change_count() < number {

@@ -8,7 +8,7 @@ use vireo_crypto::{Digest, hash};
 
 use crate::{
     BondOperation, ChallengeBatch, EvidenceBatch, InstructionBatch, Payment, Revision, Signed, SignedChange,
-    wire::encode,
+    StagedChange, wire::encode,
 };
 
 /// A submission is valid or invalid as a whole, whatever the ledger's state. Its items then succeed or are
@@ -21,6 +21,8 @@ pub enum Submission {
     Challenges(Signed<ChallengeBatch>),
     Evidence(EvidenceBatch),
     Change(Box<SignedChange>),
+    /// The ledger's rules treat it as its [`Self::Change`]. Settlement nodes store a market change only in this form.
+    StagedChange(Box<StagedChange>),
 }
 
 impl Submission {
@@ -36,6 +38,7 @@ impl Submission {
             }
             Self::Evidence(batch) => find_latest(&batch.certificates),
             Self::Change(signed) => signed.change.number.saturating_sub(1),
+            Self::StagedChange(staged) => staged.signed.change.number.saturating_sub(1),
             Self::Payment(_) | Self::Bond(_) | Self::Challenges(_) => 0,
         };
         key_revision.max(self.get_rules_revision())
@@ -47,7 +50,7 @@ impl Submission {
             Self::Instructions(InstructionBatch { rules_revision, .. })
             | Self::Payment(Payment { rules_revision, .. })
             | Self::Evidence(EvidenceBatch { rules_revision, .. }) => *rules_revision,
-            Self::Bond(_) | Self::Challenges(_) | Self::Change(_) => 0,
+            Self::Bond(_) | Self::Challenges(_) | Self::Change(_) | Self::StagedChange(_) => 0,
         }
     }
 }
@@ -67,6 +70,7 @@ impl BorshSerialize for Submission {
             Self::Challenges(batch) => (3u8, batch).serialize(writer),
             Self::Evidence(batch) => (4u8, batch).serialize(writer),
             Self::Change(signed) => (5u8, signed).serialize(writer),
+            Self::StagedChange(staged) => (6u8, staged).serialize(writer),
         }
     }
 }
@@ -87,6 +91,7 @@ impl BorshDeserialize for Submission {
             (3, 0) => Self::Challenges(read_value(reader)?),
             (4, _) => Self::Evidence(EvidenceBatch { rules_revision, ..read_value(reader)? }),
             (5, 0) => Self::Change(read_value(reader)?),
+            (6, 0) => Self::StagedChange(read_value(reader)?),
             _ => {
                 let message = format!("no submission has tag {tag} and rules revision {rules_revision}");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));

@@ -1,6 +1,6 @@
 //! The changes of the market. The ledger gets a salted digest, and the nodes that may see it get the plaintext.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
@@ -9,7 +9,7 @@ use vireo_market::{
     Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone, list_market_commitments,
 };
 use vireo_market_sync::{Delivery, read_market};
-use vireo_protocol::{ChangeAction, Configuration, SignedChange};
+use vireo_protocol::{ChangeAction, Configuration, Header, SignedChange, StagedChange};
 use vireo_runtime::Role;
 
 use super::{
@@ -162,21 +162,24 @@ impl MarketProposal {
     }
 }
 
-/// Unless `signed` is final, fails if `update` would have no effect, and otherwise has the decision nodes store it.
+/// Fails if the `update` of the next change would have no effect, and otherwise has the decision nodes store it.
 pub(super) async fn prepare_update(
     network: &NetworkFiles,
+    header: &Header,
     signed: &SignedChange,
     update: &MarketUpdate,
-) -> Result<()> {
-    let number = signed.change.number;
+) -> Result<StagedChange> {
+    let (number, mut publisher) = (signed.change.number, create_publisher(network));
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
-    if number > network.configuration.get_change_count() && market.get_update_count() == index {
+    if market.get_update_count() == index {
         market.check_update(update)?;
-        (create_publisher(network).stage_update(&market, signed, update).await).with_context(|| {
-            format!("change {number} is not submitted, because its market update is not stored")
-        })?;
     }
-    Ok(())
+    if market.is_adoption_incomplete(&network.configuration, Some(header)) {
+        eprintln!("Waiting until the trades that were signed under rules 1 have expired");
+        publisher.timeout += Duration::from_millis(market.get_adoption_overlap_ms());
+    }
+    (publisher.stage_update(&market, signed, update).await)
+        .with_context(|| format!("change {number} is not submitted, because its market update is not stored"))
 }
 
 /// Saves the update of the final change `number` in the directory, and sends it to every holder of the market.

@@ -14,7 +14,7 @@ use vireo_commands::change::{
     ChangeFile, SignArguments, describe_change, summarize_action, write_change_file,
 };
 use vireo_market::{Market, MarketUpdate};
-use vireo_protocol::{Change, ChangeAction, Configuration, SignedChange};
+use vireo_protocol::{Change, ChangeAction, Configuration, SignedChange, Submission};
 use vireo_reports::{
     format_time,
     table::{Column, Table},
@@ -180,10 +180,14 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
     (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     roll_schedule::save_rolls(&network).await?;
-    if let Some(update) = &update {
-        prepare_update(&network, &signed, update).await?;
-    }
-    network.configuration = ledger.submit_change(&signed).await?;
+    let submission = match &update {
+        Some(update) if number > network.configuration.get_change_count() => {
+            let header = ledger.read_latest_header().await?;
+            Submission::StagedChange(Box::new(prepare_update(&network, &header, &signed, update).await?))
+        }
+        _ => Submission::Change(Box::new(signed.clone())),
+    };
+    network.configuration = ledger.submit_change(number, &submission).await?;
     save_changes(&network)?;
     let certified = &network.configuration.list_changes()[number as usize - 1];
     ensure!(

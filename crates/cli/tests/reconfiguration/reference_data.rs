@@ -1,15 +1,16 @@
 //! Daily prices, corrections and the calendar, on real processes.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
 use serde_json::Value;
-use vireo_commands::change::write_change_file;
+use vireo_commands::change::{ChangeFile, write_change_file};
 use vireo_harness::{
     network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
+use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::{Instrument, Market, MarketChange, MarketUpdate};
-use vireo_market_sync::{MarketStore, UpdatesFile};
+use vireo_market_sync::{MarketStore, Publisher, UpdatesFile, read_market};
 use vireo_protocol::{ChangeAction, SignedChange, Submission};
 use vireo_prover::testing::{create_market_spec, derive_test_keys};
 
@@ -198,6 +199,28 @@ fn keep_a_staged_update_across_a_restart() {
 }
 
 #[test]
+fn trade_a_bond_while_a_modified_submitter_withholds_an_update() {
+    let test = start_sandbox(0);
+    test.run_vireo("change propose --output withheld.json show-cover-prices");
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign withheld.json --key net/keys/operator-{index}.key --genesis net/genesis.json --yes"
+        ));
+    }
+    let ChangeFile::<Value> { change, signatures, .. } =
+        serde_json::from_str(&test.read_file("withheld.json")).unwrap();
+    let signed = SignedChange { change, signatures };
+    let outcome = test.runtime.block_on(async {
+        let mut ledger = Ledger::connect(&test.network, &derive_test_keys("submitter").signing_key).await;
+        ledger.submit_until_answered(&Submission::Change(Box::new(signed))).await
+    });
+
+    assert!(matches!(outcome, SubmissionOutcome::Invalid { .. }), "{outcome:?}");
+    assert!(test.read_json("change list", 0)[0].is_null());
+    buy_bond(&test, "withheld", 0);
+}
+
+#[test]
 fn report_a_final_change_that_has_no_effect() {
     let test = start_sandbox(0);
     // As if a roll had reached the holiday between the operators' checks and the block.
@@ -205,7 +228,8 @@ fn report_a_final_change_that_has_no_effect() {
     let update = MarketUpdate { salt: Default::default(), changes };
     let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
     let change = test.network.load_configuration().unwrap().create_change(action, Vec::new()).unwrap();
-    write_change_file(&test.get_path("void.json"), SignedChange::new(change.clone()), Some(update)).unwrap();
+    write_change_file(&test.get_path("void.json"), SignedChange::new(change.clone()), Some(update.clone()))
+        .unwrap();
     fs::copy(test.get_path("net/genesis.json"), test.get_path("genesis.json")).unwrap();
     for index in 0..3 {
         test.run_vireo(&format!(
@@ -216,7 +240,14 @@ fn report_a_final_change_that_has_no_effect() {
     let signatures = serde_json::from_value(file["signatures"].take()).unwrap();
     test.runtime.block_on(async {
         let mut ledger = Ledger::connect(&test.network, &derive_test_keys("submitter").signing_key).await;
-        ledger.submit(&Submission::Change(Box::new(SignedChange { change, signatures })));
+        let (addresses, signing_key) =
+            (test.network.get_endpoints().create_address_book(), derive_test_keys("publisher").signing_key);
+        let (configuration, signed) =
+            (&test.network.load_configuration().unwrap(), SignedChange { change, signatures });
+        let publisher = Publisher { configuration, addresses, signing_key, timeout: Duration::from_secs(60) };
+        let market = read_market(&test.get_path("net/market.json")).unwrap();
+        let staged = publisher.stage_update(&market, &signed, &update).await.unwrap();
+        ledger.submit(&Submission::StagedChange(Box::new(staged)));
         ledger.wait_for_events(0, |_| true).await;
     });
     wait_until(|| !test.read_json("change list", 0)[0].is_null());

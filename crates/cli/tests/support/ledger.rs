@@ -66,7 +66,18 @@ impl Ledger {
         timeout(TIMEOUT, follow_ledger).await.unwrap();
     }
 
-    async fn run_step(&mut self) {
+    pub async fn submit_until_answered(&mut self, submission: &Submission) -> SubmissionOutcome {
+        self.submit(submission);
+        loop {
+            for update in self.receive_updates().await {
+                if let LedgerUpdate::Submission { outcome, .. } = update {
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    async fn receive_updates(&mut self) -> Vec<LedgerUpdate> {
         let mut outbox = Outbox::default();
         let mut updates = self.client.advance(self.get_time_ms(), &mut outbox);
         outbox.envelopes.into_iter().for_each(|envelope| self.endpoint.send(envelope));
@@ -75,7 +86,11 @@ impl Ledger {
         {
             updates.extend(self.client.handle_message(self.get_time_ms(), &envelope));
         }
-        for update in updates {
+        updates
+    }
+
+    async fn run_step(&mut self) {
+        for update in self.receive_updates().await {
             match update {
                 LedgerUpdate::Receipt { receipt, .. } => self.events.push(receipt.get_event().clone()),
                 LedgerUpdate::Submission { digest, outcome } => {

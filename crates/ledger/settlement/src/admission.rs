@@ -3,8 +3,8 @@
 use vireo_crypto::PublicKey;
 use vireo_ledger_rules::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
-    BondBalance, ChallengeBatch, Configuration, EncodedSubmission, EvidenceBatch, Nullifier, ProvedDecision,
-    Signed, Submission,
+    BondBalance, ChallengeBatch, ChangeAction, Configuration, EncodedSubmission, EvidenceBatch, Nullifier,
+    ProvedDecision, Signed, Submission,
     limits::MAX_SUBMISSION_BYTES,
     rpc::{InvalidReason, SubmitStatus},
 };
@@ -40,11 +40,20 @@ pub fn parse_submission(
         ValidationError::UnknownChange { .. } => BUSY,
         _ => reject(report_validation_error(error)),
     })?;
-    let priority = check_expiry(&submission, hints.get_ledger_time_ms()).and_then(|()| match &submission {
+    let prohibition = find_prohibition(configuration, &submission);
+    let precheck = prohibition
+        .clone()
+        .map_or_else(|| check_expiry(&submission, hints.get_ledger_time_ms()), |reason| Err(reject(reason)));
+    let priority = precheck.and_then(|()| match &submission {
         Submission::Evidence(batch) => prioritize_evidence(hints, batch),
         Submission::Challenges(batch) => prioritize_challenges(configuration, hints, batch),
         Submission::Change(signed) if signed.change.number <= configuration.get_change_count() => {
             Err(reject(InvalidReason::DuplicateChange { number: signed.change.number }))
+        }
+        Submission::StagedChange(staged)
+            if staged.signed.change.number <= configuration.get_change_count() =>
+        {
+            Err(reject(InvalidReason::DuplicateChange { number: staged.signed.change.number }))
         }
         _ => Ok((u64::MAX, Vec::new())),
     });
@@ -58,7 +67,22 @@ pub fn parse_submission(
         deadline_ms,
         subjects,
         refusal,
+        is_prohibited: prohibition.is_some(),
     })
+}
+
+/// Returns why this node must not store `submission`, and so never votes for it. Stored history may hold such a
+/// submission, so the ledger's rules still accept it.
+fn find_prohibition(configuration: &Configuration, submission: &Submission) -> Option<InvalidReason> {
+    let (change, staged) = match submission {
+        Submission::Change(signed) => (&signed.change, None),
+        Submission::StagedChange(staged) => (&staged.signed.change, Some(staged)),
+        _ => return None,
+    };
+    let is_unstaged = matches!(change.action, ChangeAction::ChangeMarket { .. })
+        && change.number > configuration.get_change_count()
+        && !staged.is_some_and(|staged| staged.has_valid_quorum(configuration));
+    is_unstaged.then_some(InvalidReason::UnstagedUpdate)
 }
 
 /// Logs the details of `error`, which its [`InvalidReason`] omits.
@@ -116,7 +140,7 @@ pub(crate) fn find_expiry_ms(submission: &Submission) -> Option<u64> {
         Submission::Payment(payment) => Some(payment.body.expiry_ms),
         Submission::Bond(operation) => Some(operation.body.expiry_ms),
         Submission::Challenges(batch) => Some(batch.body.expiry_ms),
-        Submission::Evidence(_) | Submission::Change(_) => None,
+        Submission::Evidence(_) | Submission::Change(_) | Submission::StagedChange(_) => None,
     }
 }
 
@@ -157,7 +181,9 @@ fn find_earliest_deadline(
 #[cfg(test)]
 mod tests {
     use vireo_crypto::{Commitment, MerkleTree, Proof, Signature};
-    use vireo_protocol::{Decision, DecisionCertificate, Evidence, Ranking, Side};
+    use vireo_protocol::{
+        Decision, DecisionCertificate, Evidence, Ranking, Side, SignedChange, StagedChange,
+    };
 
     use super::*;
     use crate::test_support::{
@@ -216,6 +242,32 @@ mod tests {
             let hints = TestHints { ledger_time_ms, ..TestHints::default() };
             let candidate = parse_submission(&create_genesis(), &hints, &create_top_up(0)).unwrap();
             assert_eq!(matches!(candidate.refusal, Some(SubmitStatus::Invalid { .. })), is_refused);
+        }
+    }
+
+    #[test]
+    fn prohibit_a_market_change_unless_a_decision_quorum_has_staged_it() {
+        let configuration = create_genesis();
+        let [signed, other] = [1, 2].map(|index| {
+            let action = ChangeAction::ChangeMarket { digest: create_digest(index) };
+            SignedChange::new(configuration.create_change(action, Vec::new()).unwrap())
+        });
+        let create_staged = |key_indexes: [usize; 5], SignedChange { change, .. }: &SignedChange| {
+            let keys = key_indexes.map(create_node_key);
+            let signatures =
+                keys.map(|key| (key.get_public_key(), key.sign(&change.compute_staging_digest())));
+            Submission::StagedChange(Box::new(StagedChange { signed: signed.clone(), signatures }))
+        };
+        for (submission, expected) in [
+            (create_staged([20, 21, 22, 23, 26], &signed), false),
+            (create_staged([20, 21, 22, 23, 23], &signed), true),
+            (create_staged([20, 21, 22, 23, 0], &signed), true),
+            (create_staged([20, 21, 22, 23, 26], &other), true),
+            (Submission::Change(Box::new(signed.clone())), true),
+        ] {
+            let encoded = EncodedSubmission::new(&submission);
+            let candidate = parse_submission(&configuration, &TestHints::default(), &encoded).unwrap();
+            assert_eq!((candidate.is_prohibited, candidate.refusal.is_some()), (expected, expected));
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use vireo_protocol::{ChangeAction, Configuration};
+use vireo_protocol::{ChangeAction, Configuration, Header};
 
 use crate::{BondInstrument, Date, Distribution, InstrumentId, Market, UpdateError, schedule::Schedule};
 
@@ -154,6 +154,12 @@ impl Market {
             changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
         adoption
             .map_or(u64::MAX, |change| change.get_header().ledger_time_ms + self.get_adoption_overlap_ms())
+    }
+
+    /// Returns whether the block after `header` could follow the adoption of rules 2, and yet be too early to record holders.
+    pub fn is_adoption_incomplete(&self, configuration: &Configuration, header: Option<&Header>) -> bool {
+        let first_time_ms = self.find_first_record_time_ms(configuration);
+        first_time_ms != u64::MAX && header.map_or(0, |header| header.ledger_time_ms) < first_time_ms
     }
 
     /// Returns the coupons of bond `id` whose holders are recorded, in order.

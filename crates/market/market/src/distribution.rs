@@ -32,7 +32,7 @@ impl Instrument {
 
 impl Market {
     /// Returns the time after the adoption of rules 2 by which every trade in a bond without a date bound has expired.
-    pub(crate) fn get_adoption_overlap_ms(&self) -> u64 {
+    pub fn get_adoption_overlap_ms(&self) -> u64 {
         self.quote_timeout_ms + ROLL_OVERLAP_MS
     }
 

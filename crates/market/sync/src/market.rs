@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
-use vireo_crypto::{PublicKey, Secret, Signature};
+use vireo_crypto::{PublicKey, Secret, Signature, SigningKey};
 use vireo_market::{Market, MarketUpdate, RollResolver, list_market_commitments};
 use vireo_metrics::Report;
 use vireo_protocol::{
@@ -70,6 +70,8 @@ pub struct MarketFollower<C> {
     store: Box<dyn MarketStore>,
     observer: Option<Observer<C>>,
     own_key: PublicKey,
+    /// Present for a decision node, which stages updates.
+    signing_key: Option<SigningKey>,
     rng: ChaCha12Rng,
     /// The change count of the configuration that was last compared with the market.
     change_count: Option<u32>,
@@ -101,6 +103,7 @@ impl<C: MarketCore> MarketFollower<C> {
             store: Box::new(store),
             observer: None,
             own_key,
+            signing_key: None,
             rng: ChaCha12Rng::from_seed(*seed.derive_secret("vireo/market-follower", &()).expose_bytes()),
             change_count: None,
             next_fetch_ms: None,
@@ -117,6 +120,10 @@ impl<C: MarketCore> MarketFollower<C> {
     /// Calls `observer` with the core, the time and each new market, before the core gets that market.
     pub fn with_observer(self, observer: impl FnMut(&mut C, u64, &Arc<Market>) + 'static) -> Self {
         Self { observer: Some(Box::new(observer)), ..self }
+    }
+
+    pub fn with_signing_key(self, signing_key: SigningKey) -> Self {
+        Self { signing_key: Some(signing_key), ..self }
     }
 
     pub fn get_core_mut(&mut self) -> &mut C {
@@ -192,15 +199,21 @@ impl<C: MarketCore> MarketFollower<C> {
         outbox: &mut Outbox,
     ) {
         let (configuration, digest) = (self.core.get_configuration(), update.compute_digest());
-        let is_final = list_market_commitments(configuration).any(|(committed, _)| committed == digest);
-        if !is_final && !self.market.history.staged_updates.contains(&update) {
-            if signed.change.action != (ChangeAction::ChangeMarket { digest })
-                || signed.change.number != configuration.get_change_count() + 1
+        let Some(signing_key) = &self.signing_key else { return };
+        if signed.change.action != (ChangeAction::ChangeMarket { digest }) {
+            return;
+        }
+        let is_final =
+            configuration.list_changes().iter().any(|certified| *certified.get_change() == signed.change);
+        if !is_final
+            && (signed.change.number != configuration.get_change_count() + 1
                 || self.market.is_behind(configuration)
-                || configuration.check_signed_change(signed).is_err()
-            {
-                return;
-            }
+                || self.market.is_adoption_incomplete(configuration, self.core.get_latest_header())
+                || configuration.check_signed_change(signed).is_err())
+        {
+            return;
+        }
+        if !is_final && !self.market.history.staged_updates.contains(&update) {
             let mut market = Market::clone(&self.market);
             market.stage_update(update);
             if let Err(error) = self.store.save_market(&market) {
@@ -208,7 +221,10 @@ impl<C: MarketCore> MarketFollower<C> {
             }
             self.market = Arc::new(market);
         }
-        outbox.send(peer, &MarketMessage::Staged { digest });
+        outbox.send(
+            peer,
+            &MarketMessage::Staged { signature: signing_key.sign(&signed.change.compute_staging_digest()) },
+        );
     }
 
     fn answer_fetch(&self, peer: PublicKey, first_index: u64, published_unix_ms: u64, outbox: &mut Outbox) {

@@ -23,8 +23,8 @@ pub enum MarketMessage {
     Publication(Arc<PricePublication>),
     /// The update of a signed change that is about to be submitted, from anyone. The answer is [`Self::Staged`].
     Stage { signed: Box<SignedChange>, update: MarketUpdate },
-    /// The sender has synced the update, and applies it once the ledger commits to it.
-    Staged { digest: Digest },
+    /// The sender has synced the update, and applies it once the ledger commits to it. It signs the change's staging digest.
+    Staged { signature: Signature },
     /// Asks the recipient to confirm no publication before `unix_ms`. The answer is [`Self::Reserved`].
     Reserve { unix_ms: u64, signature: Signature },
     /// The latest time that is reserved or published, whether it is reserved for the recipient, and the sender's publication.

@@ -1,12 +1,12 @@
 //! Sends market updates and price publications to the nodes that hold the market.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::{Market, MarketUpdate, ReferenceData};
-use vireo_protocol::{Configuration, SignedChange, limits::DECISION_QUORUM, wire::Outbox};
+use vireo_protocol::{Configuration, SignedChange, StagedChange, limits::DECISION_QUORUM, wire::Outbox};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
@@ -59,10 +59,20 @@ impl Publisher<'_> {
         market: &Market,
         signed: &SignedChange,
         update: &MarketUpdate,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<StagedChange> {
         let message = MarketMessage::Stage { signed: Box::new(signed.clone()), update: update.clone() };
-        let expected = MarketMessage::Staged { digest: update.compute_digest() };
-        self.exchange_messages(market, &message, |_, reply| reply == expected).await.map(drop)
+        let (digest, signatures) = (signed.change.compute_staging_digest(), RefCell::new(Vec::new()));
+        let handle_reply = |peer: PublicKey, reply| match reply {
+            MarketMessage::Staged { signature } if peer.verify(&digest, &signature).is_ok() => {
+                signatures.borrow_mut().push((peer, signature));
+                true
+            }
+            _ => false,
+        };
+        let find_quorum = || StagedChange::from_signatures(self.configuration, signed, &signatures.borrow());
+        self.exchange_messages(market, &message, handle_reply, || find_quorum().is_some()).await?;
+        find_quorum()
+            .with_context(|| format!("no venue has {DECISION_QUORUM} decision nodes that have confirmed"))
     }
 
     /// Sends the updates of `market` from `first_index` on.
@@ -70,7 +80,8 @@ impl Publisher<'_> {
         let expected = first_index + market.list_updates(first_index).len() as u64;
         let is_stored =
             |_, reply| matches!(reply, MarketMessage::Stored { sequence, .. } if sequence >= expected);
-        self.exchange_messages(market, &MarketMessage::from_market(market, first_index), is_stored).await
+        self.exchange_messages(market, &MarketMessage::from_market(market, first_index), is_stored, || true)
+            .await
     }
 
     /// Publishes the latest reference data with the result of `load_changes`, and returns the market that has it.
@@ -128,7 +139,8 @@ impl Publisher<'_> {
         unix_ms: u64,
     ) -> anyhow::Result<(Votes, Delivery)> {
         let (mut votes, mut latest) = (Votes::default(), None);
-        let handle_reply = |is_decision_node, reply| {
+        let handle_reply = |peer, reply| {
+            let is_decision_node = list_decision_nodes(self.configuration).any(|key| key == peer);
             let (reserved_ms, is_granted) = match reply {
                 MarketMessage::Stored { published_unix_ms, .. } => (published_unix_ms, true),
                 MarketMessage::Reserved { unix_ms, is_granted, publication } => {
@@ -148,7 +160,7 @@ impl Publisher<'_> {
             reserved_ms >= unix_ms
         };
         let delivery = self
-            .exchange_messages(market, message, handle_reply)
+            .exchange_messages(market, message, handle_reply, || true)
             .await
             .context("the publication is not confirmed")?;
         if let Some(latest) = latest {
@@ -158,12 +170,13 @@ impl Publisher<'_> {
     }
 
     /// Repeats `message` to each holder until `handle_reply` returns true for one of its replies. Its first argument is
-    /// whether a decision node has sent the reply. Only those get an update that is not final, and a quorum of them suffices.
+    /// the sender. Only decision nodes get an update that is not final. A quorum of them suffices once `is_sufficient` holds.
     async fn exchange_messages(
         &self,
         market: &Market,
         message: &MarketMessage,
-        mut handle_reply: impl FnMut(bool, MarketMessage) -> bool,
+        mut handle_reply: impl FnMut(PublicKey, MarketMessage) -> bool,
+        is_sufficient: impl Fn() -> bool,
     ) -> anyhow::Result<Delivery> {
         let config = EndpointConfig {
             addresses: self.addresses.clone(),
@@ -181,8 +194,11 @@ impl Publisher<'_> {
         let (mut decision_node_count, mut resend_at, mut resend_interval) =
             (0, started_at, FIRST_RESEND_INTERVAL);
         while !unconfirmed_keys.is_empty() {
-            let timeout =
-                if decision_node_count >= DECISION_QUORUM { straggler_timeout } else { self.timeout };
+            let timeout = if decision_node_count >= DECISION_QUORUM && is_sufficient() {
+                straggler_timeout
+            } else {
+                self.timeout
+            };
             tokio::select! {
                 () = sleep_until(started_at + timeout) => break,
                 () = sleep_until(resend_at) => {
@@ -194,7 +210,7 @@ impl Publisher<'_> {
                 }
                 Some(event) = events.recv() => {
                     if let TransportEvent::Message(envelope) = event
-                        && envelope.decode().is_ok_and(|reply| handle_reply(decision_nodes.contains(&envelope.peer), reply))
+                        && envelope.decode().is_ok_and(|reply| handle_reply(envelope.peer, reply))
                         && unconfirmed_keys.remove(&envelope.peer)
                     {
                         decision_node_count += usize::from(decision_nodes.contains(&envelope.peer));

@@ -102,7 +102,7 @@ impl Verifier<'_> {
                 check_condition(result.is_ok(), Promise::P5, "has an invalid challenger's signature")?;
                 Authorization::Challenges(batch.body)
             }
-            Submission::Change(_) => Authorization::Change,
+            Submission::Change(_) | Submission::StagedChange(_) => Authorization::Change,
             Submission::Bond(signed) => {
                 let (operation, bond_issuer) = (signed.body, configuration.bond_issuer);
                 let (digest, account, change) =

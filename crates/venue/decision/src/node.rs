@@ -29,7 +29,10 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
             )?
             .with_worker_count(worker_count)
             .with_drop_copy(drop_copy_directory.clone(), reader_keys.clone());
-            anyhow::Ok(MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed))
+            anyhow::Ok(
+                MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed)
+                    .with_signing_key(signing_key.clone()),
+            )
         };
         if configuration.find_slot(&own_key).is_some() {
             return Ok(Joining::from_core(create_core(&configuration, entries.collect())?));

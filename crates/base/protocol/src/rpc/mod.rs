@@ -196,6 +196,8 @@ pub enum InvalidReason {
     DuplicateChange { number: u32 },
     #[error("every claim is past the status that the submission requires, or is of another trade")]
     NoApplicableClaim,
+    #[error("the market change lacks the signatures of a decision quorum that has stored its update")]
+    UnstagedUpdate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -49,6 +49,9 @@ pub(super) fn derive_action<'a>(
         Submission::Challenges(batch) => return Ok((Action::Challenges(batch.body.clone()), None)),
         Submission::Bond(operation) => return Ok((Action::Bond { operation: operation.body, digest }, None)),
         Submission::Change(signed) => return Ok((Action::Change(signed.clone()), None)),
+        Submission::StagedChange(staged) => {
+            return Ok((Action::Change(Box::new(staged.signed.clone())), None));
+        }
     };
     Ok((action, Some(Statement { scheme: rules.proof_scheme, context, relation, proof })))
 }

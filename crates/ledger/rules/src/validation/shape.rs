@@ -28,6 +28,9 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
         Submission::Change(signed) => {
             Ok(check_count("operator signatures", signed.signatures.len(), 0, MAX_OPERATORS)?)
         }
+        Submission::StagedChange(staged) => {
+            Ok(check_count("operator signatures", staged.signed.signatures.len(), 0, MAX_OPERATORS)?)
+        }
         Submission::Instructions(batch) => check_instructions(configuration, rules, batch),
         Submission::Evidence(batch) => check_evidence(configuration, batch),
         Submission::Payment(payment) => check_payment(configuration, rules, payment),

@@ -30,6 +30,7 @@ impl Digests {
             Submission::Challenges(batch) => batch.body.compute_digest(network_id),
             Submission::Bond(operation) => operation.body.compute_digest(network_id),
             Submission::Change(signed) => signed.change.compute_digest(),
+            Submission::StagedChange(staged) => staged.signed.change.compute_digest(),
         };
         Self { submission, summaries }
     }
@@ -81,6 +82,7 @@ pub(super) fn add_signatures(
             signatures.add(signer, digest, &operation.signature);
         }
         Submission::Change(signed) => configuration.check_signed_change(signed)?,
+        Submission::StagedChange(staged) => configuration.check_signed_change(&staged.signed)?,
     }
     Ok(())
 }

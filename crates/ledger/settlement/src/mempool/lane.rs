@@ -27,7 +27,10 @@ impl Lane {
             Submission::Evidence(_) => Self::Evidence,
             Submission::Challenges(_) => Self::Challenges,
             Submission::Instructions(_) => Self::Instructions,
-            Submission::Payment(_) | Submission::Bond(_) | Submission::Change(_) => Self::Operations,
+            Submission::Payment(_)
+            | Submission::Bond(_)
+            | Submission::Change(_)
+            | Submission::StagedChange(_) => Self::Operations,
         }
     }
 

@@ -67,6 +67,8 @@ pub struct Candidate {
     /// The answer if the ledger's state suggests that the submission has no effect. The state may lag, so this
     /// never applies to a submission that a peer has announced or a block names.
     pub refusal: Option<SubmitStatus>,
+    /// Whether `refusal` nevertheless holds until a finalized block names the submission.
+    pub is_prohibited: bool,
 }
 
 /// The authenticated sender of a submission.
@@ -319,7 +321,7 @@ impl Mempool {
                 entry.waiters.push(waiter);
             }
             matches!(entry.stage, Stage::Stored { .. }).then_some(SubmitStatus::Stored)
-        } else if candidate.refusal.is_some() && self.fetcher.get(&digest).is_none() {
+        } else if self.is_refused(&candidate) {
             candidate.refusal
         } else if let Some(admission) = self.find_admission(now_ms, source, &candidate) {
             self.enqueue(now_ms, source, admission, candidate);
@@ -328,6 +330,14 @@ impl Mempool {
             Some(SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS })
         };
         self.replies.extend(source.get_waiter().zip(status).map(|(waiter, status)| (waiter, digest, status)));
+    }
+
+    fn is_refused(&self, candidate: &Candidate) -> bool {
+        match self.fetcher.get(&candidate.digest).map(|missing| missing.requirement) {
+            None => candidate.refusal.is_some(),
+            Some(Some(Requirement::Finalized { .. })) => false,
+            Some(_) => candidate.is_prohibited,
+        }
     }
 
     /// Returns the class of `candidate`, if that has capacity for it.

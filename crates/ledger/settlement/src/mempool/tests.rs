@@ -233,6 +233,21 @@ fn ignore_a_hint_once_a_peer_has_announced_the_submission() {
 }
 
 #[test]
+fn store_a_prohibited_submission_only_for_a_finalized_block() {
+    let mut mempool = create_mempool();
+    let create_prohibited = || Candidate { refusal: Some(BUSY), is_prohibited: true, ..create_candidate(0) };
+    let digest = create_prohibited().digest;
+    (1..=5).for_each(|peer| mempool.add_holder(0, digest, peer));
+    mempool.admit(0, CLIENT, create_prohibited());
+    mempool.require_submissions(0, &[digest], Requirement::Proposed { height: 1, leader: 1 });
+    mempool.admit(0, CLIENT, create_prohibited());
+    assert!(mempool.entries.is_empty());
+    mempool.mark_finalized(0, 1, &[digest]);
+    mempool.admit(0, CLIENT, create_prohibited());
+    assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
+}
+
+#[test]
 fn fetch_an_announced_submission_from_each_holder_in_turn() {
     let mut mempool = create_mempool();
     let digest = create_digest(0);

@@ -182,7 +182,7 @@ fn attest_a_note_only_within_the_range_of_its_origin() {
     for (_, block) in &model.blocks {
         store.apply_block(block).and_then(|()| store.sync()).unwrap();
     }
-    let ledger_time_ms = model.blocks[10].1.header.ledger_time_ms;
+    let ledger_time_ms = model.blocks[10].1.certificate.header.ledger_time_ms;
     let (note, _) =
         classify_notes(&model, ledger_time_ms).into_values().find(|(_, is_held)| *is_held).unwrap();
     let signing_key = vireo_crypto::SigningKey::from_secret(&vireo_crypto::Secret::from_bytes([1; 32]));

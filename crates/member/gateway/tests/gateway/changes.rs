@@ -324,22 +324,15 @@ fn trade_a_bond_after_a_change_whose_submitter_stopped_before_it_was_final() {
         assert_eq!(ask_node(&mut fixture, "operator-0", &MarketMessage::Stage { signed, update }), []);
     }
     let message = MarketMessage::Stage { signed: signed.clone(), update };
-    assert_eq!(ask_node(&mut fixture, "operator-0", &message), [MarketMessage::Staged { digest }]);
+    let [MarketMessage::Staged { signature }] = ask_node(&mut fixture, "operator-0", &message)[..] else {
+        panic!("the update is not staged")
+    };
+    get_decision_node(0, 3).verify(&signed.change.compute_staging_digest(), &signature).unwrap();
 
     fixture.committee.submit(&Submission::Change(signed));
     fixture.run_until(|fixture| fixture.network.configuration.get_change_count() == 1);
 
     settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[0]);
-}
-
-#[test]
-#[should_panic(expected = "no bond trades while the update is withheld")]
-fn trade_a_bond_while_a_modified_submitter_withholds_an_update() {
-    let mut fixture = Fixture::new_funded(5);
-    commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-    fixture.run_for(20_000);
-    assert_eq!(fixture.count_trades(), 1, "no bond trades while the update is withheld");
 }
 
 #[test]

@@ -2,16 +2,17 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use vireo_crypto::{Opening, ProofScheme};
+use vireo_crypto::{Opening, ProofScheme, hash};
 use vireo_gateway::api::*;
 use vireo_issuer::api::{
     AttestedPart, CouponClaim, IssuerCall, IssuerError, IssuerReply, IssuerRequest, IssuerResponse, Movement,
     MovementFilter, WithdrawalStatus,
 };
 use vireo_market::{
-    BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, ROLL_OVERLAP_MS,
-    RollSchedule,
+    BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, MarketUpdate,
+    ROLL_OVERLAP_MS, RollSchedule,
 };
+use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
     ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission,
     rpc::OriginRange, wire::Envelope,
@@ -853,11 +854,30 @@ fn create_fixture_under_rules_1() -> (Fixture, ChangeAction) {
 }
 
 #[test]
+fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
+    let (mut fixture, adoption) = create_fixture_under_rules_1();
+    commit_change(&mut fixture, adoption, &[]);
+    fixture.run_for(2_000);
+    let roll = create_roll(&fixture, COUPON_DATE);
+    let update = MarketUpdate { salt: hash("test", &0u64), changes: vec![roll.clone()] };
+    let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
+    let message =
+        MarketMessage::Stage { signed: Box::new(fixture.network.sign_change(action, Vec::new())), update };
+    assert!((0..1_000).any(|_| !ask_node(&mut fixture, "operator-0", &message).is_empty()));
+
+    commit_update(&mut fixture, roll);
+    announce_coupon(&mut fixture);
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
+}
+
+#[test]
 #[should_panic(expected = "no date roll of this network has recorded the holders")]
 fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2() {
     let (mut fixture, adoption) = create_fixture_under_rules_1();
+    schedule_coupon_roll(&mut fixture);
     commit_change(&mut fixture, adoption, &[]);
-    roll_date(&mut fixture, COUPON_DATE);
+    fixture.run_for(5_000);
     let distribution =
         Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
     call_issuer(&mut fixture, IssuerCall::Announce(distribution)).unwrap();

@@ -71,7 +71,10 @@ pub fn add_decision_node(simulation: &mut Simulation, network: &TestNetwork, nam
                 &seed,
                 entries.clone(),
             );
-            Some(MarketFollower::new(core.ok()?, market.clone(), NoStore, key, &seed))
+            Some(
+                MarketFollower::new(core.ok()?, market.clone(), NoStore, key, &seed)
+                    .with_signing_key(signing_key.clone()),
+            )
         };
         match create_core(&configuration) {
             Some(core) => Joining::from_core(core),
