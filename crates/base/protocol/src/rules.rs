@@ -66,6 +66,15 @@ impl GenesisSpec {
 }
 
 impl Configuration {
+    /// Returns the ledger time at which the proof scheme of the rules of `revision` was replaced, unless it is the current one.
+    pub fn find_scheme_replacement_ms(&self, revision: Revision) -> Option<u64> {
+        let scheme = self.find_rules(revision)?.proof_scheme;
+        let replacement = self.list_changes().iter().skip(revision as usize).find(|certified| {
+            matches!(certified.get_change().action, ChangeAction::AdoptRules(rules) if rules.proof_scheme != scheme)
+        })?;
+        (scheme != self.parameters.proof_scheme).then_some(replacement.get_header().ledger_time_ms)
+    }
+
     /// Returns the rules that change `revision` adopted, or those of the genesis file for 0.
     pub fn find_rules(&self, revision: Revision) -> Option<Rules> {
         let Some(index) = revision.checked_sub(1) else { return Some(self.get_genesis_spec().get_rules()) };

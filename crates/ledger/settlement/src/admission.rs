@@ -15,6 +15,8 @@ use crate::{
 };
 
 const BUSY: SubmitStatus = SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS };
+/// A replaced proof scheme stays valid for this long plus a response window, so that proofs in flight take effect.
+const SCHEME_OVERLAP_MS: u64 = 60_000;
 
 /// The latest executed state of this node, which may lag the certified ledger.
 pub trait LedgerHints {
@@ -40,9 +42,8 @@ pub fn parse_submission(
         ValidationError::UnknownChange { .. } => BUSY,
         _ => reject(report_validation_error(error)),
     })?;
-    let prohibition = find_prohibition(configuration, &submission);
+    let prohibition = find_prohibition(configuration, &submission, hints.get_ledger_time_ms());
     let precheck = prohibition
-        .clone()
         .map_or_else(|| check_expiry(&submission, hints.get_ledger_time_ms()), |reason| Err(reject(reason)));
     let priority = precheck.and_then(|()| match &submission {
         Submission::Evidence(batch) => prioritize_evidence(hints, batch),
@@ -73,11 +74,20 @@ pub fn parse_submission(
 
 /// Returns why this node must not store `submission`, and so never votes for it. Stored history may hold such a
 /// submission, so the ledger's rules still accept it.
-fn find_prohibition(configuration: &Configuration, submission: &Submission) -> Option<InvalidReason> {
+fn find_prohibition(
+    configuration: &Configuration,
+    submission: &Submission,
+    ledger_time_ms: u64,
+) -> Option<InvalidReason> {
     let (change, staged) = match submission {
         Submission::Change(signed) => (&signed.change, None),
         Submission::StagedChange(staged) => (&staged.signed.change, Some(staged)),
-        _ => return None,
+        Submission::Instructions(_) | Submission::Payment(_) | Submission::Evidence(_) => {
+            let replaced_at_ms = configuration.find_scheme_replacement_ms(submission.get_rules_revision())?;
+            let end_ms = replaced_at_ms + configuration.parameters.response_window_ms + SCHEME_OVERLAP_MS;
+            return (ledger_time_ms >= end_ms).then_some(InvalidReason::ReplacedProofScheme);
+        }
+        Submission::Bond(_) | Submission::Challenges(_) => return None,
     };
     let is_unstaged = matches!(change.action, ChangeAction::ChangeMarket { .. })
         && change.number > configuration.get_change_count()
@@ -180,10 +190,13 @@ fn find_earliest_deadline(
 
 #[cfg(test)]
 mod tests {
-    use vireo_crypto::{Commitment, MerkleTree, Proof, Signature};
+    use vireo_crypto::{Commitment, MerkleTree, Proof, ProofScheme, Signature};
+    use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, verify_submissions};
     use vireo_protocol::{
-        Decision, DecisionCertificate, Evidence, Ranking, Side, SignedChange, StagedChange,
+        CertifiedBlock, Decision, DecisionCertificate, Evidence, Parameters, Ranking, Rules, Side,
+        SignedChange, StagedChange,
     };
+    use vireo_prover::testing::{TestNetwork, create_genesis_spec};
 
     use super::*;
     use crate::test_support::{
@@ -267,6 +280,38 @@ mod tests {
         ] {
             let encoded = EncodedSubmission::new(&submission);
             let candidate = parse_submission(&configuration, &TestHints::default(), &encoded).unwrap();
+            assert_eq!((candidate.is_prohibited, candidate.refusal.is_some()), (expected, expected));
+        }
+    }
+
+    #[test]
+    fn refuse_a_proof_under_a_replaced_scheme_after_every_window_has_passed() {
+        let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Parameters::default() };
+        let mut network = TestNetwork::new(create_genesis_spec(parameters));
+        let create_deposit = |network: &mut TestNetwork| {
+            network.expiry_ms = u64::MAX;
+            network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+            EncodedSubmission::new(&Submission::Payment(network.deposits.pop().unwrap()))
+        };
+        let old_deposit = create_deposit(&mut network);
+        let action = ChangeAction::AdoptRules(Rules { version: 2, proof_scheme: ProofScheme::Bits });
+        let change = Submission::Change(Box::new(network.sign_change(action, Vec::new())));
+        let verified =
+            verify_submissions(&network.configuration, &[change], &mut network.rng).remove(0).unwrap();
+        let submissions = &[verified.into()];
+        let input =
+            BlockInput { block_digest: create_digest(1), wall_time_ms: 1, certified_height: 0, submissions };
+        let mut ledger = Ledger::new(network.configuration.clone(), MemoryStorage::default());
+        let executed = ledger.execute_block(input).unwrap();
+        let certificate = network.certify_header(executed.header);
+        network.apply_changes(&CertifiedBlock { certificate, records: executed.records });
+        let new_deposit = create_deposit(&mut network);
+
+        for (encoded, ledger_time_ms, expected) in
+            [(&old_deposit, 60_000, false), (&old_deposit, 600_000, true), (&new_deposit, 600_000, false)]
+        {
+            let hints = TestHints { ledger_time_ms, ..TestHints::default() };
+            let candidate = parse_submission(&network.configuration, &hints, encoded).unwrap();
             assert_eq!((candidate.is_prohibited, candidate.refusal.is_some()), (expected, expected));
         }
     }

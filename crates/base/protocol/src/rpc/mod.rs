@@ -198,6 +198,8 @@ pub enum InvalidReason {
     NoApplicableClaim,
     #[error("the market change lacks the signatures of a decision quorum that has stored its update")]
     UnstagedUpdate,
+    #[error("the proof is under a scheme that the operators have replaced")]
+    ReplacedProofScheme,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
