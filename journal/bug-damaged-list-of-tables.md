@@ -7,4 +7,4 @@ the store checks only the newest one. A node could so forget old nullifiers.
 
 **Fix.** The store verifies the checksum before it opens either tree, and refuses to start otherwise. That reads two small files.
 
-**Test.** `refuse_a_damaged_list_of_tables_and_delete_none` flips a bit in every byte. It failed at the second byte before the fix.
+**Test.** `refuse_a_damaged_list_of_tables_and_delete_none` flips a bit in every byte.

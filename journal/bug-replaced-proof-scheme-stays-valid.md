@@ -10,4 +10,4 @@
 
 **Cost.** A scan of the changes for each submission with a proof.
 
-**Test.** `refuse_a_proof_under_a_replaced_scheme_after_every_window_has_passed`.
+**Test.** `refuse_a_proof_under_a_replaced_scheme_after_every_window_has_passed`. It was not shown on processes, since no unmodified program makes such a proof.

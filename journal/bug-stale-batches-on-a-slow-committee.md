@@ -1,14 +1,17 @@
 # With slow disks, the ledger executed no trade
 
-**Found by** an independent model tester of the core. With 700 ms for each sync, 59 orders in 60 s led to no executed batch,
-although blocks and payments were certified.
+**Found by** an independent model tester of the core. With 700 ms for each sync of the settlement nodes, blocks were certified 3.5 s apart, and 20 of 20 orders expired.
 
 **Cause.** A leader omits a batch that has outlived its orders in real time. It counted that lifetime from the *timestamp* of the
 last certified block. On a slow committee that is several block intervals before anybody sees the header, so new batches were stale on arrival.
 
-**Fix.** The lifetime starts later by the least delay among the last eight certifications. A halt delays only the few blocks in
-flight, so it adds nothing. Scaling the lifetime by the slowdown was rejected, since it would trade at prices up to 32 times as old.
+**Fix.** The lifetime starts later by the least of three samples of that delay. Each sample is of a block that was stamped after the previous sample, so one halt, pause or
+catch-up inflates at most one. The bound from the batch's arrival is unchanged, and the ledger's own expiries are too.
 
-**Limit.** A committee that cannot order a batch within its lifetime in real time still lets it expire.
+**Rejected.** The least delay among the last eight certifications: a node that resumes after a pause certifies many old blocks in a row, and would then take a stale batch as
+fresh. Scaling the lifetime by the slowdown would trade at prices up to 32 times as old.
+
+**Result.** In one run of the same fault, 15 of 20 orders settled, after 35 to 40 s, and 5 expired after 60 s. Those five were not traced. A committee that cannot propose a batch
+within its lifetime in real time still lets it expire.
 
 **Test.** `discount_a_steady_certification_delay_but_not_a_halt`.

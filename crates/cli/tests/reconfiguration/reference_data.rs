@@ -217,7 +217,7 @@ fn trade_a_bond_while_a_modified_submitter_withholds_an_update() {
 
     assert!(matches!(outcome, SubmissionOutcome::Invalid { .. }), "{outcome:?}");
     assert!(test.read_json("change list", 0)[0].is_null());
-    buy_bond(&test, "withheld", 0);
+    buy_bond(&test, "withheld --limit 102", 0);
 }
 
 #[test]
