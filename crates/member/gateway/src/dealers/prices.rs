@@ -30,7 +30,7 @@ const MAX_REQUESTS: usize = 65_536;
 const MAX_PAIR_REQUESTS: usize = 1_024;
 /// How long beyond the quote timeout a price lasts if neither it nor the dealer's controls state a lifetime.
 const DEFAULT_LIFETIME_MARGIN_MS: u64 = 4_000;
-/// Past this budget, a request that is not admitted gets no answer.
+/// Past this budget, a request that is repeated or not admitted gets no answer.
 const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 60_000 };
 
 struct ReceivedRequest {
@@ -53,11 +53,11 @@ struct ReceivedRequest {
 pub(super) struct Prices {
     /// By request id.
     requests: HashMap<Digest, ReceivedRequest>,
-    /// The request id of each tag digest. A client's later request for one order is declined while it has one.
+    /// The request id of each tag digest. A client's later request for other terms is declined while it has one.
     request_ids: BTreeMap<Pair, HashMap<Digest, Digest>>,
     removals: BTreeSet<(u64, Digest)>,
-    /// By relay and client.
-    decline_budgets: Budgets<(PublicKey, PublicKey)>,
+    /// By relay and pair.
+    decline_budgets: Budgets<(PublicKey, Pair)>,
 }
 
 fn is_valid_request(market: &Market, request: &PriceRequest) -> bool {
@@ -77,16 +77,11 @@ fn is_valid_request(market: &Market, request: &PriceRequest) -> bool {
         && request.lines.iter().all(is_valid_line)
 }
 
-fn send_content(
-    context: &mut Context,
-    (dealer, client): Pair,
-    content: PriceContent,
-    relays: impl IntoIterator<Item = PublicKey>,
-) {
+fn send_content(context: &mut Context, (dealer, client): Pair, content: PriceContent, relay: PublicKey) {
     let keys = &context.accounts[dealer].keys;
     let message = PriceMessage { sender: keys.get_account(), recipient: client, content };
     let message = message.into_signed(context.configuration.get_network_id(), &keys.signing_key);
-    context.effects.outbox.broadcast(relays, &ToVenue::Price(message));
+    context.effects.outbox.send(relay, &ToVenue::Price(message));
 }
 
 fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineReason> {
@@ -95,19 +90,19 @@ fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineRe
 }
 
 impl ReceivedRequest {
-    fn send_answer(
-        &self,
-        context: &mut Context,
-        request_id: Digest,
-        relays: impl IntoIterator<Item = PublicKey>,
-    ) {
+    fn send_answer(&self, context: &mut Context, (relay, request_id): (PublicKey, Digest)) {
+        // The dealer may have excluded the venue since it relayed the request.
+        let is_trusted = context
+            .venues
+            .find_node(&relay)
+            .is_some_and(|node| context.is_venue_trusted(self.pair.0, node.venue));
         let offer = match self.state {
-            Some(QuoteState::Sent) => Some(self.offer.clone()),
-            Some(QuoteState::Declined(_)) => None,
+            Some(QuoteState::Sent) => is_trusted.then(|| self.offer.clone()),
+            Some(QuoteState::Declined(_) | QuoteState::Matched) => None,
             _ => return,
         };
         let content = PriceContent::Answer { tag_digest: self.request.tag_digest, request_id, offer };
-        send_content(context, self.pair, content, relays);
+        send_content(context, self.pair, content, relay);
     }
 
     /// Moves a sent price to the final `state`.
@@ -151,8 +146,8 @@ impl Prices {
             return Err(create_argument_error(format!("prices must be {} positive values", lines.len())));
         }
         let (prices, lifetime_ms) = quote.map(|quote| (quote.prices, quote.lifetime_ms)).unwrap_or_default();
-        check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
         if received.state.is_none() {
+            check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
             let (dealer, ledger_time_ms) = (received.pair.0, context.estimate_ledger_time_ms());
             let limits = &context.accounts[dealer].controls.limits;
             let reason = (prices.is_empty().then_some(DeclineReason::Dealer))
@@ -172,7 +167,7 @@ impl Prices {
                     QuoteState::Sent
                 }
             });
-            received.send_answer(context, request_id, received.relays.iter().copied());
+            received.relays.iter().for_each(|relay| received.send_answer(context, (*relay, request_id)));
         } else if received.offer.prices != prices {
             return Err(ApiError::new(
                 ErrorCode::Conflict,
@@ -206,15 +201,50 @@ impl Prices {
         while let Some(&(_, request_id)) =
             self.removals.first().filter(|(removal_ms, _)| *removal_ms <= ledger_time_ms)
         {
-            self.removals.pop_first();
-            let mut received = self.requests.remove(&request_id).expect("a removal belongs to a request");
-            received.finish_price(context, request_id, QuoteState::Expired);
-            let request_ids = self.request_ids.entry(received.pair).or_default();
-            request_ids.remove(&received.request.tag_digest);
-            if request_ids.is_empty() {
-                self.request_ids.remove(&received.pair);
-            }
+            self.remove_request(context, request_id);
         }
+    }
+
+    fn remove_request(&mut self, context: &mut Context, request_id: Digest) {
+        let mut received = self.requests.remove(&request_id).expect("request_id names a request");
+        self.removals.remove(&(received.removal_ms, request_id));
+        received.finish_price(context, request_id, QuoteState::Expired);
+        let request_ids = self.request_ids.entry(received.pair).or_default();
+        request_ids.remove(&received.request.tag_digest);
+        if request_ids.is_empty() {
+            self.request_ids.remove(&received.pair);
+        }
+    }
+
+    /// Answers `request` with the price of an earlier one for the same order, and returns whether it has.
+    ///
+    /// A client's gateway that has restarted repeats a request with a later deadline, and so under another id. That
+    /// replaces an earlier request without a price.
+    fn answer_repeated_request(
+        &mut self,
+        context: &mut Context,
+        pair: Pair,
+        request: &PriceRequest,
+        relay: (PublicKey, Digest),
+    ) -> bool {
+        let Some(&first_id) = self.request_ids.get(&pair).and_then(|ids| ids.get(&request.tag_digest)) else {
+            return false;
+        };
+        let first = &self.requests[&first_id];
+        if matches!(first.state, None | Some(QuoteState::Late)) {
+            if request.deadline_ms > first.request.deadline_ms {
+                self.remove_request(context, first_id);
+            }
+            return false;
+        }
+        let has_equal_terms =
+            request.lines == first.request.lines && request.settlement_date == first.request.settlement_date;
+        if has_equal_terms
+            && self.decline_budgets.try_spend_tokens(context.now_ms, (relay.0, pair), DECLINE_BUDGET, 1)
+        {
+            first.send_answer(context, relay);
+        }
+        has_equal_terms
     }
 }
 
@@ -233,10 +263,9 @@ impl Dealers {
         };
         let (pair, tag_digest, now_ms) = ((dealer, sender), request.tag_digest, context.now_ms);
         let is_trusted = context.is_venue_trusted(dealer, venue);
-        let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
-        if let Some(received) = requests.get_mut(&request_id) {
+        if let Some(received) = self.prices.requests.get_mut(&request_id) {
             if is_trusted && received.relays.insert(relay) {
-                received.send_answer(context, request_id, [relay]);
+                received.send_answer(context, (relay, request_id));
             }
             return;
         }
@@ -253,6 +282,13 @@ impl Dealers {
             self.forgery_budgets.spend_tokens(now_ms, (relay, sender), FORGERY_BUDGET, 1);
             return;
         }
+        if is_trusted
+            && find_stop_reason(context, dealer).is_none()
+            && self.prices.answer_repeated_request(context, pair, &request, (relay, request_id))
+        {
+            return;
+        }
+        let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
         let max_deadline_ms =
             context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + EXPIRY_TOLERANCE_MS;
         let is_admitted = is_trusted
@@ -270,12 +306,12 @@ impl Dealers {
             && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
             && is_valid_request(&context.market, &request);
         if !is_admitted {
-            if decline_budgets.try_spend_tokens(now_ms, (relay, sender), DECLINE_BUDGET, 1) {
+            if decline_budgets.try_spend_tokens(now_ms, (relay, pair), DECLINE_BUDGET, 1) {
                 send_content(
                     context,
                     pair,
                     PriceContent::Answer { tag_digest, request_id, offer: None },
-                    [relay],
+                    relay,
                 );
             }
             return;

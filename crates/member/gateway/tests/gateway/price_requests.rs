@@ -243,3 +243,63 @@ fn show_prices_for_an_instrument_without_a_reference_price() {
     let Ok(Reply::Prices(report)) = reply else { panic!("unexpected reply {reply:?}") };
     assert!(report.answers.iter().all(|(_, answer)| matches!(answer, PriceAnswer::Quoted { .. })));
 }
+
+#[test]
+fn show_the_first_prices_for_a_request_that_is_repeated_after_a_restart() {
+    let mut fixture = Fixture::new_funded(8);
+    request_prices(&mut fixture, "a");
+    fixture.prices.clear();
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(1_000);
+
+    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+
+    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
+#[test]
+fn ask_a_silent_dealer_again_for_a_request_that_is_repeated_after_a_restart() {
+    let mut fixture = Fixture::new_funded(9);
+    let prices = std::mem::take(&mut fixture.prices);
+    request_prices(&mut fixture, "a");
+    fixture.prices = prices;
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(1_000);
+
+    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+}
+
+#[test]
+fn answer_the_copy_of_a_price_whatever_lifetime_it_has_left() {
+    let mut fixture = Fixture::new_funded(12);
+    request_prices(&mut fixture, "a");
+    let (member, prices) = (parse_member(DEALERS[1]), vec![fixture.get_bond().parse_price("99.5").unwrap()]);
+    let request_id = (fixture.events.iter())
+        .find_map(|event| match &event.kind {
+            EventKind::Request(request) if event.member == member => Some(request.request_id),
+            _ => None,
+        })
+        .unwrap();
+
+    let reply =
+        fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: Some(1) });
+
+    assert_eq!(reply, Ok(Reply::Quote(QuoteState::Sent)));
+}
+
+#[test]
+#[should_panic(expected = "another dealer's acceptance is no conflict")]
+fn refuse_a_second_acceptance_of_a_failed_order_after_a_restart() {
+    let mut fixture = Fixture::new(13);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION]);
+    request_prices(&mut fixture, "a");
+    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    assert_eq!(accept_price(&mut fixture, "a", DEALERS[1]), Err(ErrorCode::Conflict));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let result = accept_price(&mut fixture, "a", DEALERS[1]);
+
+    assert_eq!(result, Err(ErrorCode::Conflict), "another dealer's acceptance is no conflict");
+}
