@@ -13,7 +13,7 @@ use crate::{
     accounts::{AccountIndex, Accounts},
     api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
-    dealers::{SignedQuote, VerifiedQuoteRequests},
+    dealers::{AnswerLog, SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
@@ -29,7 +29,7 @@ use crate::{
 /// A message to an API client is cut after the item that takes it past this size.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 2 << 20;
 /// How long after the quote timeout the ledger honours an attempt at an order.
-const ORDER_EXPIRY_MARGIN_MS: u64 = 6_000;
+pub(crate) const ORDER_EXPIRY_MARGIN_MS: u64 = 6_000;
 
 /// One call of one API client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +47,8 @@ pub(crate) enum SyncAction {
     ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
     ConfirmAttempt(AttemptId),
+    /// The order digest and the dealer of a request that has missed its auction.
+    ConfirmClosure(Digest, AccountIndex),
 }
 
 pub(crate) enum Completed {
@@ -96,6 +98,7 @@ pub(crate) struct Context {
     pub finished: FinishedIndex,
     pub payments: PaymentIndex,
     pub failures: FailureLog,
+    pub answers: AnswerLog,
     pub log: LogWriter,
     pub events: EventBuffer,
     pub metrics: crate::metrics::Metrics,

@@ -22,6 +22,7 @@ pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
     api::{Controls, Failure, NewOrder},
     context::Context,
+    dealers::{AnswerLog, AnswerRecord},
     distributions::Entitlements,
     failures::FailureLog,
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
@@ -68,6 +69,7 @@ pub(crate) enum LogRecord {
         nullifier: Nullifier,
         deadline_ms: u64,
     },
+    Answer(AnswerRecord),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,6 +124,7 @@ struct CheckpointHistory {
     claims: Vec<(Nullifier, Claim)>,
     own_claims: Vec<(Nullifier, NoticeLookup)>,
     attempt_inputs: Vec<AttemptInputs>,
+    answers: AnswerLog,
 }
 
 /// Appends the collected changes and the next part of a checkpoint, each if it is due.
@@ -161,6 +164,7 @@ fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> C
             claims: watcher.list_claims(),
             own_claims: watcher.own_claims.list_lookups(),
             attempt_inputs: orders.list_attempt_inputs(),
+            answers: context.answers.clone(),
         },
     }
 }
@@ -244,6 +248,7 @@ pub(crate) fn recover_state(
             LogRecord::DeadlineSet { nullifier, deadline_ms } => {
                 orders.restore_deadline(nullifier, deadline_ms)
             }
+            LogRecord::Answer(record) => context.answers.apply_record(record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
@@ -288,6 +293,7 @@ fn restore_checkpoint(
     context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
     context.payments = funds.payments;
     context.failures = history.failures;
+    context.answers = history.answers;
     history.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
     history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

@@ -83,6 +83,8 @@ fn get_max_input_count(asset_count: usize) -> usize {
 pub struct Allocator<H> {
     pools: HashMap<AssetId, Box<NotePool<H>>>,
     reservations: HashMap<H, Reservation>,
+    /// The keys of `reservations` that have no lease, and so hold their inputs from the grant.
+    unleased_holders: BTreeSet<H>,
     next_ticket: u64,
     /// The pools whose waiters may be servable, each with the time at which to try.
     due_pools: BTreeSet<(u64, AssetId)>,
@@ -97,6 +99,7 @@ impl<H> Default for Allocator<H> {
         Self {
             pools: HashMap::default(),
             reservations: HashMap::default(),
+            unleased_holders: BTreeSet::new(),
             next_ticket: 0,
             due_pools: BTreeSet::new(),
             leases: BTreeMap::new(),
@@ -141,6 +144,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         }
         let parts = needs.into_iter().map(|need| (need, Vec::new())).collect();
         self.reservations.insert(holder, Reservation::new(ticket, parts));
+        self.unleased_holders.insert(holder);
         Ok(())
     }
 
@@ -163,6 +167,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             self.update_pool(need.asset, |pool| pool.notes.hold(groups, HELD_WEIGHT));
         }
         self.reservations.insert(holder, reservation);
+        self.unleased_holders.insert(holder);
         true
     }
 
@@ -220,6 +225,22 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         }
     }
 
+    /// Returns the holders without a lease that have one of the inputs of the quote `holder`.
+    pub fn list_overlapping_holders(&self, holder: H) -> Vec<H> {
+        let Some(quote) = self.reservations.get(&holder).filter(|_| !self.unleased_holders.is_empty()) else {
+            return Vec::new();
+        };
+        let inputs = BTreeSet::from_iter(quote.list_inputs());
+        let is_overlapping = |other: &H| {
+            self.reservations[other]
+                .parts
+                .iter()
+                .flat_map(|(_, groups)| groups)
+                .any(|group| inputs.contains(group))
+        };
+        self.unleased_holders.iter().copied().filter(is_overlapping).collect()
+    }
+
     /// Like [`Self::record_match`], but others can share only what remains without the amount of `holder`.
     pub fn record_win(&mut self, holder: H) {
         self.record_match(holder);
@@ -240,6 +261,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         else {
             return;
         };
+        self.unleased_holders.remove(&holder);
         for (need, _) in parts.iter().filter(|_| is_exclusive) {
             self.update_pool(need.asset, |pool| pool.release_exclusive_note(ticket));
         }

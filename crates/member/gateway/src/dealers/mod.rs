@@ -1,8 +1,9 @@
 //! Requests for quote to hosted dealers, and their answers.
 //!
-//! Nothing here is logged. A dealer's signature is harmless without the gateway: the ledger spends its notes once,
+//! No quote is logged. A dealer's signature is harmless without the gateway: the ledger spends its notes once,
 //! and the watcher finds any claim on it in the account's stream.
 
+mod answer_log;
 mod client_limits;
 mod controls;
 mod covers;
@@ -18,6 +19,7 @@ mod timeouts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub(crate) use answer_log::{AnswerLog, AnswerRecord};
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
@@ -79,6 +81,10 @@ struct Answer {
     is_matched: bool,
     /// Whether the quote has lost or the ledger has refused it, so that it is sent nowhere again.
     is_withdrawn: bool,
+    /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.
+    may_have_earlier_quote: bool,
+    /// Whether the log has synced that the request has missed its auction.
+    is_closure_synced: bool,
     /// The price request whose price the attempt accepts. The dealer knows only that id.
     price_request_id: Option<Digest>,
 }
@@ -119,8 +125,7 @@ pub(crate) struct Dealers {
     digests: DigestIndex<OrderAlias>,
     /// The open requests of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
-    /// The quotes that hold notes before they are matched, by the arrival of their requests or, if they were sent
-    /// after the quote timeout, by one quote timeout before that.
+    /// The quotes that hold notes before they are matched, by the arrival of their requests.
     exclusive_quotes: BTreeSet<(u64, Digest, AccountIndex)>,
     expiries: BTreeSet<(u64, Digest)>,
     /// The quotes that expire before their requests.
@@ -138,6 +143,8 @@ pub(crate) struct Dealers {
     ended_requests: EndedRequests,
     /// When every quote from before this gateway started has expired. It is 0 if no account had events by then.
     recovery_end_ms: Option<u64>,
+    /// The latest expiry of an order that may have been quoted before this gateway started.
+    max_earlier_expiry_ms: u64,
     /// Without it, every dealer counts as connected.
     pub presence: Option<Presence>,
 }
@@ -145,6 +152,11 @@ pub(crate) struct Dealers {
 impl Answer {
     fn has_timed_out(&self) -> bool {
         self.response.as_ref().is_some_and(Response::is_timeout)
+    }
+
+    /// Returns whether the request is declined, but its dealer must not be told so yet.
+    fn is_decline_provisional(&self) -> bool {
+        self.may_have_earlier_quote && matches!(self.state, Some(QuoteState::Declined(_)))
     }
 
     fn send_response(&self, context: &mut Context, order_digest: Digest, peers: &[PublicKey]) {
@@ -200,6 +212,9 @@ impl Dealers {
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.state = Some(state);
+        if answer.is_decline_provisional() {
+            return;
+        }
         if let Some(request_id) = answer.price_request_id {
             if state == QuoteState::Matched {
                 self.prices.finish_price(context, request_id, state);

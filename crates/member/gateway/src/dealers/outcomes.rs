@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use vireo_crypto::{Commitment, Digest, hash};
-use vireo_market::messages::SealedNotice;
+use vireo_market::messages::{MAX_EXTENSION_MS, SealedNotice};
 use vireo_protocol::{
     OrderAuthorization, Refusal, TradeEffects, TradeReference, VenueId,
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
@@ -13,11 +13,11 @@ use super::{Answer, Dealers, client_limits::Pair, requests::EXPIRY_TOLERANCE_MS}
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{OrderAlias, QuoteState},
-    context::Context,
+    context::{Context, SyncAction},
     venues::DecisionNode,
 };
 
-/// How long after the quote timeout a quote without an outcome stops holding its notes.
+/// How long after the end of its auction a quote without an outcome stops holding its notes.
 pub(super) const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
 pub(super) const CORRECT_MEMBER_COUNT: usize = DECISION_WEAK_QUORUM;
@@ -168,10 +168,25 @@ impl Dealers {
         reports.late_members |= 1 << sender.index;
         if answer.is_closed() && !answer.is_matched {
             let is_waiting = answer.state == Some(QuoteState::Waiting);
+            if answer.response.is_none() && answer.state != Some(QuoteState::Sent) {
+                self.log_closure(context, *digest, dealer);
+            }
             self.release_notes(context, digest, dealer);
             if is_waiting {
                 self.finish_waiting(context, digest, dealer, self.select_late_state(digest));
             }
+        }
+    }
+
+    /// Logs that the request has missed its auction without a quote, so that no restart shows it to the dealer again.
+    pub(super) fn log_closure(&self, context: &mut Context, digest: Digest, dealer: AccountIndex) {
+        context.log_unquoted_request(self.get_order_expiry_ms(&digest), digest, dealer);
+        context.log.run_after_sync(SyncAction::ConfirmClosure(digest, dealer));
+    }
+
+    pub fn confirm_closure(&mut self, digest: &Digest, dealer: AccountIndex) {
+        if let Some(answer) = self.find_answer(digest, dealer) {
+            answer.is_closure_synced = true;
         }
     }
 
@@ -209,9 +224,15 @@ impl Dealers {
                     prices.unwrap_or_default(),
                 );
             }
-            if let Some(answer) =
-                self.find_answer(&digest, winner).filter(|answer| is_traded || answer.response.is_some())
+            if is_traded
+                && self.find_answer(&digest, winner).is_some_and(|answer| answer.is_decline_provisional())
             {
+                self.report_state(context, &digest, winner, QuoteState::Matched);
+            }
+            // The trade's events say nothing of a quote that was lost or refused, so that one still expires.
+            let is_superseded =
+                |answer: &&mut Answer| is_traded || (answer.response.is_some() && !answer.is_withdrawn);
+            if let Some(answer) = self.find_answer(&digest, winner).filter(is_superseded) {
                 answer.has_traded = true;
                 self.release_notes(context, &digest, winner);
             }
@@ -289,10 +310,16 @@ impl Dealers {
                 0
             }
         });
+        context.answers.remove_expired_requests(ledger_time_ms);
         if has_just_caught_up {
+            // The log may lack the latest quotes, but a correct client signed their orders before this start.
+            let start_ms = context.estimate_ledger_time_ms().saturating_sub(context.now_ms);
+            self.max_earlier_expiry_ms =
+                context.answers.max_quoted_expiry_ms.max(start_ms + context.get_attempt_lifetime_ms());
             self.handle_market_change(context);
         }
-        let (now_ms, max_age_ms) = (context.now_ms, context.market.quote_timeout_ms + OUTCOME_GRACE_MS);
+        let (now_ms, max_age_ms) =
+            (context.now_ms, context.market.quote_timeout_ms + MAX_EXTENSION_MS + OUTCOME_GRACE_MS);
         while let Some(&(_, digest, dealer)) =
             self.exclusive_quotes.first().filter(|(time_ms, ..)| time_ms + max_age_ms <= now_ms)
         {
@@ -307,7 +334,10 @@ impl Dealers {
             self.quote_expiries.first().filter(|(expiry_ms, ..)| *expiry_ms <= ledger_time_ms)
         {
             self.quote_expiries.pop_first();
-            self.expire_quote(context, &digest, dealer);
+            // An earlier quote can last as long as the request.
+            if !self.find_answer(&digest, dealer).is_some_and(|answer| answer.is_decline_provisional()) {
+                self.expire_quote(context, &digest, dealer);
+            }
         }
         while let Some(&(_, digest)) =
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
@@ -342,7 +372,9 @@ impl Dealers {
     fn expire_quote(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
         self.release_notes(context, digest, dealer);
         let Some(answer) = self.find_answer(digest, dealer) else { return };
+        let is_provisional = std::mem::take(&mut answer.may_have_earlier_quote);
         let state = match answer.state {
+            Some(state @ QuoteState::Declined(_)) if is_provisional && answer.is_wait_reported => state,
             Some(QuoteState::Sent) if answer.is_closed() => QuoteState::Late,
             Some(QuoteState::Waiting | QuoteState::Sent | QuoteState::Lost) => QuoteState::Expired,
             _ => return,
@@ -356,6 +388,10 @@ impl Dealers {
 
     pub(super) fn get_pair(&self, digest: &Digest, dealer: AccountIndex) -> Pair {
         (dealer, self.requests[digest].request.authorization.body.client)
+    }
+
+    pub(super) fn get_order_expiry_ms(&self, digest: &Digest) -> u64 {
+        self.requests[digest].request.authorization.body.expiry_ms
     }
 
     fn is_sent_for_attempt(&mut self, digest: &Digest, dealer: AccountIndex, attempt: u16) -> bool {

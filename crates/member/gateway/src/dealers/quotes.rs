@@ -17,7 +17,7 @@ use super::{
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{ApiError, DeclineReason, ErrorCode, MIN_QUOTE_MARGIN_MS, OrderAlias, QuoteState, Reply},
-    context::{CallResult, Caller, Completed, Context, create_argument_error},
+    context::{CallResult, Caller, Completed, Context, SyncAction, create_argument_error},
 };
 
 const MAX_QUOTES_PER_JOB: usize = 128;
@@ -259,10 +259,17 @@ impl Dealers {
     pub fn reply_to_callers(&mut self, context: &mut Context) {
         for (caller, digest, dealer) in std::mem::take(&mut self.callers) {
             let state = self.find_answer(&digest, dealer).and_then(|answer| {
-                answer.is_wait_reported |= answer.state == Some(QuoteState::Waiting);
-                answer.state
+                let state =
+                    if answer.is_decline_provisional() { QuoteState::Waiting } else { answer.state? };
+                answer.is_wait_reported |= state == QuoteState::Waiting;
+                Some((state, answer.is_closure_synced))
             });
-            context.send_reply(caller, Ok(Reply::Quote(state.unwrap_or(QuoteState::Expired))));
+            let (state, is_closure_synced) = state.unwrap_or((QuoteState::Expired, true));
+            if state == QuoteState::Late && !is_closure_synced {
+                context.log.run_after_sync(SyncAction::Reply(caller, Reply::Quote(state)));
+            } else {
+                context.send_reply(caller, Ok(Reply::Quote(state)));
+            }
         }
     }
 
@@ -329,9 +336,8 @@ impl Dealers {
         }
         let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
         let received_ms = self.requests[digest].received_ms;
-        if self.exclusive_quotes.remove(&(received_ms, *digest, dealer)) {
-            let start_ms = received_ms.max(context.now_ms.saturating_sub(context.market.quote_timeout_ms));
-            self.exclusive_quotes.insert((start_ms, *digest, dealer));
+        context.log_quoted_expiry(self.get_order_expiry_ms(digest));
+        if self.exclusive_quotes.contains(&(received_ms, *digest, dealer)) {
             context.accounts.update_allocator(dealer).cancel_exclusive_requests(Holder::Quote(*digest));
         }
         let account = &context.accounts[dealer];
@@ -421,6 +427,9 @@ impl Dealers {
         dealer: AccountIndex,
         reason: DeclineReason,
     ) {
+        if self.find_answer(digest, dealer).is_some() {
+            context.log_unquoted_request(self.get_order_expiry_ms(digest), *digest, dealer);
+        }
         let response = create_decline(&context.accounts[dealer].keys, digest);
         self.publish_response(context, digest, dealer, response);
         self.finish_waiting(context, digest, dealer, QuoteState::Declined(reason));

@@ -203,7 +203,11 @@ impl Dealers {
         if !is_request_live(context, &request) {
             return;
         }
-        if self.ended_requests.contains(dealer, digest, &request.authorization.body) {
+        let order_expiry_ms = request.authorization.body.expiry_ms;
+        if self.ended_requests.contains(dealer, digest, &request.authorization.body)
+            || (self.find_answer(&digest, dealer).is_none()
+                && context.is_request_unquoted(order_expiry_ms, digest, dealer))
+        {
             return send_decline(context, sender, venue, digest, dealer);
         }
         let max_expiry_ms =
@@ -218,8 +222,11 @@ impl Dealers {
             if context.is_date_bound_exceeded(authorization.date_bound) {
                 return send_decline(context, sender, venue, digest, dealer);
             }
+            // The dealers that have not read the adoption of rules 2 quote for an order under rules 1.
+            let is_under_rules_1 = authorization.date_bound.is_none()
+                && context.market.expires_before_first_record(&context.configuration, order_expiry_ms);
             // The client's gateway may have a change that this one lacks.
-            if context.may_cross_record_time(&request) {
+            if !is_under_rules_1 && context.may_cross_record_time(&request) {
                 return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
             }
             if has_narrow_bound
@@ -228,6 +235,8 @@ impl Dealers {
                 return send_decline(context, sender, venue, digest, dealer);
             }
         }
+        let may_have_earlier_quote = self.is_recovering(context.now_ms)
+            && (order_expiry_ms <= self.max_earlier_expiry_ms || order_expiry_ms > max_expiry_ms);
         let open = self.requests.entry(digest).or_insert_with(|| {
             let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
             self.expiries.insert((expiry_ms, digest));
@@ -265,6 +274,8 @@ impl Dealers {
                 has_traded: false,
                 is_matched: false,
                 is_withdrawn: false,
+                may_have_earlier_quote,
+                is_closure_synced: false,
                 price_request_id: None,
             });
             if context.is_suspended(dealer) {

@@ -75,7 +75,7 @@ impl Dealers {
         self.answer_timers.undelivered_requests = undelivered_requests;
     }
 
-    fn is_recovering(&self, now_ms: u64) -> bool {
+    pub(super) fn is_recovering(&self, now_ms: u64) -> bool {
         self.recovery_end_ms.is_some_and(|end_ms| now_ms < end_ms)
     }
 
@@ -109,6 +109,7 @@ impl Dealers {
             create_timeouts(&Vec::from_iter(signers)).into_iter().zip(requests)
         {
             self.publish_response(context, &digest, dealer, response);
+            self.log_closure(context, digest, dealer);
         }
     }
 

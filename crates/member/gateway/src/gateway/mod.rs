@@ -67,6 +67,7 @@ impl GatewayCore {
             finished: Default::default(),
             payments: Default::default(),
             failures: Default::default(),
+            answers: Default::default(),
             log: LogWriter::new(*node.configuration.get_network_id()),
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
@@ -195,6 +196,7 @@ impl GatewayCore {
                         notice.winner.and_then(|winner| context.accounts.find_account(&winner))
                     {
                         dealers.handle_match(context, sender, &notice, winner);
+                        orders.handle_quote_match(context, winner, notice.order_digest);
                     }
                     watcher.missing_notices.handle_notice(context, sender, &certificate, &notice);
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
@@ -240,6 +242,7 @@ impl GatewayCore {
                     context.failures.confirm_failure();
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
+                SyncAction::ConfirmClosure(digest, dealer) => dealers.confirm_closure(&digest, dealer),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),

@@ -11,7 +11,10 @@ use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
 use vireo_runtime::Priority;
 
 use super::{Orders, Phase};
-use crate::context::{Completed, Completion, Context};
+use crate::{
+    accounts::{AccountIndex, Holder},
+    context::{Completed, Completion, Context},
+};
 
 /// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
 const MATCH_GRACE_MS: u64 = 1_500;
@@ -25,16 +28,35 @@ impl Orders {
         let is_live = self.admission.is_stalled(context.now_ms)
             || attempt.order.get_authorization().expiry_ms
                 > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
-        // A dealer counts a match on revoked notes against the client, so no coordinator may make one.
+        if is_live {
+            self.announce_spent_notes(context, &nullifier);
+        }
+        let due_ms = attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
+        is_live && self.revocations.insert((due_ms, nullifier))
+    }
+
+    /// Handles the match of the member's own quote for `order_digest`, which may spend the notes of its open orders.
+    pub fn handle_quote_match(&self, context: &mut Context, account: AccountIndex, order_digest: Digest) {
+        let allocator = &context.accounts[account].get_funds().allocator;
+        for holder in allocator.list_overlapping_holders(Holder::Quote(order_digest)) {
+            if let Holder::Order(nullifier) = holder {
+                self.announce_spent_notes(context, &nullifier);
+            }
+        }
+    }
+
+    /// A dealer counts a match on spent notes against the client, so no coordinator may make one.
+    fn announce_spent_notes(&self, context: &mut Context, nullifier: &Nullifier) {
+        let Some(Phase::Attempting(attempt)) = self.orders.get(nullifier).map(|order| &order.phase) else {
+            return;
+        };
         let venues = attempt.order.get_authorization().venues.iter();
-        for &venue in venues.filter(|_| is_live && attempt.matched.is_none()) {
+        for &venue in venues.filter(|_| attempt.matched.is_none()) {
             if let Some(index) = context.venues.get_link(venue).get_coordinator(&attempt.digest) {
                 let coordinator = context.configuration.venues[usize::from(venue)].decision_nodes[index];
                 context.effects.outbox.send(coordinator, &ToVenue::Revoking { order_digest: attempt.digest });
             }
         }
-        let due_ms = attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
-        is_live && self.revocations.insert((due_ms, nullifier))
     }
 
     pub(super) fn revoke_attempts(&mut self, context: &mut Context) {

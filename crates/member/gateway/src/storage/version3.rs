@@ -111,6 +111,7 @@ impl From<Checkpoint> for super::Checkpoint {
             claims: checkpoint.claims,
             own_claims: Vec::new(),
             attempt_inputs: Vec::new(),
+            answers: Default::default(),
         };
         Self { funds: super::CheckpointFunds { accounts, payments: Default::default() }, history }
     }

@@ -223,3 +223,33 @@ fn refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives() {
 
     assert_eq!(fixture.count_refusals(), 0, "the refusal counts against the client");
 }
+
+#[test]
+fn expire_the_refused_quote_of_a_dealer_that_wins_the_repeated_auction() {
+    let mut fixture = Fixture::new_funded(5);
+    super::spoil_quotes(&mut fixture, 1);
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.run_for(12_000);
+
+    assert!(fixture.list_quote_states(DEALERS[1]).ends_with(&[QuoteState::Matched, QuoteState::Expired]));
+}
+
+#[test]
+fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
+    let mut fixture = Fixture::with_instruction_nodes(9).fund_members();
+    fixture.deposit_notes(DEALERS[0], "USD", &[2 * MILLION]);
+    // The test holds the gateway key of `dealer-2`, whose silence keeps the auction open after the first quote.
+    let dealers = vec![parse_member(DEALERS[0]), parse_member("dealer-2")];
+    let mut order = NewOrder { dealers, ..create_order("hedge", MILLION, Mode::Proven) };
+    order.lines[0].side = vireo_protocol::Side::Sell;
+    fixture.start_call(DEALERS[1], Call::SubmitOrder { member: parse_member(DEALERS[1]), order });
+    fixture.run_for(100);
+
+    let dealers = vec![parse_member(DEALERS[1])];
+    fixture.start_order(&NewOrder { dealers, ..create_order("a", MILLION, Mode::Proven) });
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.wait_for_settlement("hedge", DEALERS[0]);
+    assert_eq!(fixture.count_refusals(), 0);
+}

@@ -1,0 +1,143 @@
+//! No quote contradicts a final state that its dealer was told, although a venue repeats its request after a restart.
+
+use vireo_gateway::api::*;
+use vireo_market::{Order, messages::ToMember};
+use vireo_protocol::{Mode, wire::Envelope};
+use vireo_prover::testing::{derive_test_key, derive_test_keys};
+
+use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+
+const DEALER: &str = DEALERS[1];
+/// That of a correct gateway.
+const ATTEMPT_LIFETIME_MS: u64 = 7_000;
+
+/// Sends the request of `order` from one decision node, and returns the state of an answer after `delay_ms`.
+fn ask_dealer(
+    fixture: &mut Fixture,
+    order: &Order,
+    delay_ms: u64,
+    prices: &[&str],
+) -> Result<QuoteState, ErrorCode> {
+    let message = ToMember::Requests(vec![(derive_test_key(DEALER), order.request.clone().into())]);
+    fixture.simulation.send_message(get_decision_node(0, 0), Envelope::new(get_gateway(DEALER), &message));
+    fixture.run_for(delay_ms);
+    fixture.answer_latest_request(DEALER, prices).map(|reply| match reply {
+        Reply::Quote(state) => state,
+        reply => panic!("unexpected reply {reply:?}"),
+    })
+}
+
+fn sign_order(fixture: &mut Fixture) -> Order {
+    let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
+    let mut order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
+    let signed = &mut order.request.authorization;
+    let ledger_time_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+    signed.body.expiry_ms = ledger_time_ms + ATTEMPT_LIFETIME_MS;
+    let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
+    signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
+    order
+}
+
+fn create_signed_order() -> (Fixture, Order) {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.prices.clear();
+    let order = sign_order(&mut fixture);
+    (fixture, order)
+}
+
+fn restart_gateway(fixture: &mut Fixture, has_lost_disk: bool) {
+    if has_lost_disk {
+        fixture.simulation.wipe_node(get_gateway(DEALER));
+    }
+    fixture.simulation.restart_node(get_gateway(DEALER));
+    fixture.run_for(1_000);
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.start_call(DEALER, Call::PollEvents(poll));
+}
+
+fn stop_dealer(fixture: &mut Fixture) {
+    fixture.send_call(DEALER, Call::SetKillSwitch { member: parse_member(DEALER), is_on: true }).unwrap();
+}
+
+#[test]
+fn report_no_signed_quote_as_declined_until_it_has_expired() {
+    for (has_lost_disk, reason) in [(false, DeclineReason::KillSwitch), (true, DeclineReason::Dealer)] {
+        let (mut fixture, order) = create_signed_order();
+        assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Ok(QuoteState::Sent));
+        fixture.run_for(100);
+        stop_dealer(&mut fixture);
+        restart_gateway(&mut fixture, has_lost_disk);
+
+        assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Waiting));
+
+        fixture.run_until(|fixture| !fixture.list_quote_states(DEALER).is_empty());
+        let ledger_time_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+        assert!(ledger_time_ms >= order.get_authorization().expiry_ms);
+        assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Declined(reason)]);
+    }
+}
+
+#[test]
+fn decline_an_order_at_once_if_it_was_signed_after_the_restart() {
+    let (mut fixture, order) = create_signed_order();
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Ok(QuoteState::Sent));
+    restart_gateway(&mut fixture, false);
+
+    let order = sign_order(&mut fixture);
+
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+}
+
+fn check_request_stays_ended(fixture: &mut Fixture, order: &Order, has_lost_disk: bool) {
+    restart_gateway(fixture, has_lost_disk);
+    fixture.change_quotes(DEALER, |_| panic!("an ended request is quoted"));
+
+    let result = ask_dealer(fixture, order, 100, &["99.5"]);
+    fixture.run_for(100);
+
+    assert_eq!(result, Err(ErrorCode::NotFound));
+}
+
+#[test]
+fn sign_no_quote_for_a_late_request_after_a_restart() {
+    for delay_ms in [1_030, 1_300] {
+        let (mut fixture, order) = create_signed_order();
+        assert_eq!(ask_dealer(&mut fixture, &order, delay_ms, &["99.5"]), Ok(QuoteState::Late));
+
+        check_request_stays_ended(&mut fixture, &order, false);
+    }
+}
+
+#[test]
+fn sign_no_quote_for_a_declined_request_after_a_restart() {
+    let (mut fixture, order) = create_signed_order();
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+    fixture.run_for(100);
+
+    check_request_stays_ended(&mut fixture, &order, false);
+}
+
+#[test]
+#[should_panic(expected = "an ended request is quoted")]
+fn sign_no_quote_for_a_late_request_after_a_disk_loss() {
+    let (mut fixture, order) = create_signed_order();
+    assert_eq!(ask_dealer(&mut fixture, &order, 1_300, &["99.5"]), Ok(QuoteState::Late));
+
+    check_request_stays_ended(&mut fixture, &order, true);
+}
+
+#[test]
+#[should_panic(expected = "the pause extends the quote timeout")]
+fn refuse_a_quote_that_is_sent_after_the_timeout_to_a_paused_gateway() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.prices.remove(DEALER);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(500);
+    fixture.simulation.pause_node(get_gateway(DEALER));
+    fixture.run_for(2_000);
+    fixture.simulation.resume_node(get_gateway(DEALER));
+
+    let reply = fixture.answer_latest_request(DEALER, &["99.5"]);
+
+    assert_eq!(reply, Ok(Reply::Quote(QuoteState::Late)), "the pause extends the quote timeout");
+}
