@@ -127,6 +127,17 @@ fn report_each_final_trade_of_a_venue_once_while_two_nodes_are_wiped_or_down() {
 }
 
 #[test]
+fn keep_the_terms_while_each_node_is_wiped_once_the_previous_one_is_ready() {
+    let test = TestNetwork::start();
+    test.submit_order("first", &format!("{BOND} --quantity 1000"));
+    let feed = test.read_feed("");
+
+    (0..7).for_each(|index| test.restart_nodes(index..index + 1, Some("")));
+
+    assert_eq!(test.read_feed(""), feed);
+}
+
+#[test]
 fn refuse_an_unlisted_key_and_omit_no_trade_whose_terms_are_lost() {
     let test = TestNetwork::start();
     test.submit_order("first", &format!("{BOND} --quantity 1000"));

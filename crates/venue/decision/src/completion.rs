@@ -2,7 +2,6 @@
 
 use vireo_crypto::Digest;
 use vireo_prover::DefenceResult;
-use vireo_runtime::LogError;
 
 use crate::{
     batch::{BatchEntry, VerifiedBatch},
@@ -27,5 +26,5 @@ pub(crate) enum CompletionKind {
     CursorSynced,
     LossesSynced(Vec<ScheduledReport>),
     Defended(DefenceResult),
-    Archived(Result<Archived, LogError>),
+    Archived(anyhow::Result<Archived>),
 }

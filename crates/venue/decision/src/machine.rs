@@ -154,6 +154,9 @@ impl DecisionCore {
                 envelope,
                 &mut context.effects.outbox,
             ),
+            Channel::DropCopyResponse => {
+                self.endorser.drop_copy.handle_response(context.now_ms, &context.committee, envelope)
+            }
             Channel::LedgerResponse => match envelope.decode() {
                 Ok(LedgerResponse::Read { request_id, result }) if request_id >= MIN_REQUEST_ID => {
                     self.auctioneer.handle_note_result(context, &peer, request_id, result);
@@ -354,6 +357,9 @@ impl DecisionCore {
     fn advance_components(&mut self) {
         let updates = self.context.disputes.advance(self.context.now_ms, &mut self.context.effects);
         self.apply_ledger_updates(updates);
+        if self.has_caught_up {
+            self.endorser.drop_copy.advance_backfill(&mut self.context);
+        }
         let Self { context, auctioneer, coordinator, signer, endorser, .. } = self;
         signer.review_due_batches(context, auctioneer, endorser);
         coordinator.advance(context, auctioneer, endorser);
@@ -370,6 +376,7 @@ impl DecisionCore {
             self.coordinator.get_next_deadline_ms(),
             self.signer.get_next_deadline_ms(),
             self.endorser.get_next_deadline_ms(),
+            self.endorser.drop_copy.get_next_deadline_ms(),
             self.context.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()
@@ -419,7 +426,8 @@ impl Core for DecisionCore {
     }
 
     fn is_ready(&self) -> bool {
-        self.has_caught_up
+        // A replaced node gets no terms from the members.
+        self.has_caught_up && (self.endorser.drop_copy.is_complete() || !self.context.committee.has_slot())
     }
 }
 

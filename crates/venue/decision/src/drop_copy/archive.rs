@@ -1,26 +1,34 @@
 //! The signed trades on disk, in one log for each period. Nothing here deletes one.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    fs, io,
+    ops::Bound,
     path::PathBuf,
 };
 
 use borsh::BorshDeserialize;
 use vireo_crypto::Digest;
 use vireo_protocol::wire::encode;
-use vireo_runtime::{Log, LogError, LogOptions, LogPosition};
+use vireo_runtime::{
+    Log, LogError, LogOptions, LogPosition, create_private_directory, read_json, sync_directory,
+    write_secret_json,
+};
 
-use super::{TermsRequest, TermsResponse, TradeTerms};
+use super::{MAX_TRADES_PER_REQUEST, Page, PageRequest, TermsRequest, TermsResponse, TradeTerms};
 
 /// The first byte of each entry.
 const FORMAT_VERSION: u8 = 1;
 const MAX_OPEN_PERIODS: usize = 4;
+/// Holds the first period that is still to be fetched from other members. Its name sorts before the periods'
+/// directories, so a backup copies it first.
+const BACKFILL_FILE: &str = "0-backfill.json";
 
 struct PeriodLog {
     period: u64,
     log: Log,
     /// By trade tag.
-    positions: HashMap<Digest, LogPosition>,
+    positions: BTreeMap<Digest, LogPosition>,
     is_synced: bool,
 }
 
@@ -64,6 +72,57 @@ impl Archive {
         TermsResponse::Trades { request_id, period, trades }
     }
 
+    /// Like [`Self::answer_request`], it leaves out what cannot be read.
+    pub fn read_page(&mut self, request: PageRequest) -> Page {
+        let (period, mut page) = (request.period, Page { request, trades: Vec::new(), next_period: None });
+        let trades = self.list_page_tags(request).and_then(|tags| self.read_trades(period, &tags));
+        let result = trades.map(|trades| page.trades = trades);
+        if page.trades.len() < MAX_TRADES_PER_REQUEST {
+            let next_period = period.checked_add(1).filter(|next| self.get_period_directory(*next).exists());
+            page.next_period =
+                next_period.or_else(|| self.list_periods().ok()?.filter(|other| *other > period).min());
+        }
+        result.unwrap_or_else(|error| tracing::error!(period, "cannot read the drop copy: {error:#}"));
+        page
+    }
+
+    fn list_page_tags(
+        &mut self,
+        PageRequest { period, after_tag }: PageRequest,
+    ) -> anyhow::Result<Vec<Digest>> {
+        if !self.get_period_directory(period).exists() {
+            return Ok(Vec::new());
+        }
+        let range = (after_tag.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let positions = self.open_period(period)?.positions.range(range);
+        Ok(positions.take(MAX_TRADES_PER_REQUEST).map(|(tag, _)| *tag).collect())
+    }
+
+    fn list_periods(&self) -> io::Result<impl Iterator<Item = u64> + use<>> {
+        Ok(fs::read_dir(&self.directory)?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
+    }
+
+    /// Returns the first period that this disk may lack trades of. Must precede the first append of a process.
+    pub fn start_backfill(&mut self) -> anyhow::Result<u64> {
+        let path = self.directory.join(BACKFILL_FILE);
+        if path.try_exists()? {
+            return Ok(read_json(&path)?);
+        }
+        create_private_directory(&self.directory)?;
+        let period = self.list_periods()?.max().unwrap_or(0).saturating_sub(1);
+        self.save_backfill_period(Some(period)).map(|()| period)
+    }
+
+    /// Syncs the archive, and then records that it has all periods before `period`, or all if that is `None`.
+    pub fn save_backfill_period(&mut self, period: Option<u64>) -> anyhow::Result<()> {
+        let path = self.directory.join(BACKFILL_FILE);
+        self.sync()?;
+        match period {
+            Some(period) => Ok(write_secret_json(&path, &period)?),
+            None => Ok(fs::remove_file(&path).and_then(|()| sync_directory(&self.directory))?),
+        }
+    }
+
     fn read_trades(&mut self, period: u64, trade_tags: &[Digest]) -> anyhow::Result<Vec<TradeTerms>> {
         let mut trades = Vec::new();
         if self.get_period_directory(period).exists() {
@@ -86,7 +145,7 @@ impl Archive {
         let open = match index.and_then(|index| self.open_logs.remove(index)) {
             Some(open) => open,
             None => {
-                let (path, mut positions) = (self.get_period_directory(period), HashMap::new());
+                let (path, mut positions) = (self.get_period_directory(period), BTreeMap::new());
                 let log = Log::open_with(&path, LogOptions::default(), |entry| {
                     let Ok((FORMAT_VERSION, tag)) = <(u8, Digest)>::deserialize(&mut &entry.bytes[..]) else {
                         let (version, expected) =

@@ -53,6 +53,22 @@ pub struct TermsRequest {
     pub trade_tags: Vec<Digest>,
 }
 
+/// Asks another member for the trades of `period` that follow `after_tag`, in order of tag.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageRequest {
+    pub period: u64,
+    pub after_tag: Option<Digest>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    pub request: PageRequest,
+    /// Fewer than [`MAX_TRADES_PER_REQUEST`] only in the last page of the period.
+    pub trades: Vec<TradeTerms>,
+    /// In the last page, the first later period that the member has.
+    pub next_period: Option<u64>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum DropCopyRequest {
     Terms(TermsRequest),
@@ -60,6 +76,7 @@ pub enum DropCopyRequest {
     Capability {
         reader: PublicKey,
     },
+    Page(PageRequest),
 }
 
 impl Message for DropCopyRequest {
@@ -76,6 +93,7 @@ pub enum TermsResponse {
     },
     Unauthorized,
     Capability(ReadCapability),
+    Page(Page),
 }
 
 impl Message for TermsResponse {
