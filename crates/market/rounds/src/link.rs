@@ -42,8 +42,8 @@ struct OpenOrder {
     poll_count: u32,
     /// A match that another member reports by this time exposes the coordinator. A later one waited for a dealer too.
     backup_deadline_ms: u64,
-    /// Set by a credible report of a match.
-    trade_digest: Option<Digest>,
+    /// The root of the certificate in a credible report of a match.
+    root: Option<Digest>,
 }
 
 struct SentRound {
@@ -57,7 +57,7 @@ pub struct VenueLink {
     selector: LeaderSelector,
     round_trip: LatencyEstimator,
     orders: HashMap<Digest, OpenOrder>,
-    /// The number of `orders` without a `trade_digest`.
+    /// The number of `orders` without a `root`.
     unmatched_count: usize,
     queue: VecDeque<Digest>,
     /// Oldest first.
@@ -120,7 +120,7 @@ impl VenueLink {
             due_ms: None,
             poll_count: 0,
             backup_deadline_ms: 0,
-            trade_digest: None,
+            root: None,
         };
         self.orders.insert(order_digest, open);
         self.unmatched_count += 1;
@@ -128,7 +128,7 @@ impl VenueLink {
     }
 
     pub fn remove_order(&mut self, order_digest: &Digest) {
-        if self.orders.remove(order_digest).is_some_and(|open| open.trade_digest.is_none()) {
+        if self.orders.remove(order_digest).is_some_and(|open| open.root.is_none()) {
             self.unmatched_count -= 1;
         }
     }
@@ -146,7 +146,7 @@ impl VenueLink {
         now_ms: u64,
         member: usize,
         order_digest: &Digest,
-        trade_digest: Digest,
+        root: Digest,
         ledger_timeout_ms: u64,
     ) {
         let Some(open) = self.orders.get_mut(order_digest) else { return };
@@ -154,18 +154,31 @@ impl VenueLink {
             if open.poll_count == 0 {
                 return;
             }
-            if let Some(coordinator) = open.coordinator.filter(|_| open.trade_digest != Some(trade_digest))
+            if let Some(coordinator) = open.coordinator.filter(|_| open.root != Some(root))
                 && now_ms <= open.backup_deadline_ms
             {
                 self.selector.suspend_member(now_ms, coordinator);
+                if open.root.is_some() {
+                    self.discard_matches(coordinator);
+                }
                 // The coordinator may only have lost a race, so its other overdue orders move after a delay.
                 self.next_scan_ms = self.next_scan_ms.map(|scan_ms| scan_ms.min(now_ms + MIN_TIMEOUT_MS));
             }
         }
-        if open.trade_digest.is_none() {
-            open.trade_digest = Some(trade_digest);
+        let open = self.orders.get_mut(order_digest).expect("the order is open");
+        if open.root.is_none() {
+            open.root = Some(root);
             self.unmatched_count -= 1;
             self.set_due_time(order_digest, now_ms + ledger_timeout_ms.max(MIN_REPEAT_INTERVAL_MS));
+        }
+    }
+
+    /// Lets the orders move whose matches `coordinator` has reported, once one of them had to be certified again.
+    ///
+    /// Signers refuse that while they can deliver the first batch, so `coordinator` has withheld its certificate.
+    fn discard_matches(&mut self, coordinator: usize) {
+        for open in self.orders.values_mut().filter(|open| open.coordinator == Some(coordinator)) {
+            self.unmatched_count += usize::from(open.root.take().is_some());
         }
     }
 
@@ -291,7 +304,7 @@ impl VenueLink {
             let open = self
                 .orders
                 .get(&order_digest)
-                .filter(|open| open.coordinator.is_none() && open.trade_digest.is_none());
+                .filter(|open| open.coordinator.is_none() && open.root.is_none());
             match open.map(|open| open.order.upgrade()) {
                 Some(Some(order)) => return Some((order_digest, order)),
                 Some(None) => self.remove_order(&order_digest),
@@ -348,12 +361,12 @@ impl VenueLink {
     /// Moves the overdue orders of former leaders to the current one, and returns the oldest of the others.
     fn scan_orders(&mut self, now_ms: u64) -> Vec<Arc<Order>> {
         self.orders.retain(|_, open| open.order.strong_count() > 0);
-        self.unmatched_count = self.orders.values().filter(|open| open.trade_digest.is_none()).count();
+        self.unmatched_count = self.orders.values().filter(|open| open.root.is_none()).count();
         let overdue_digests = self.list_sent_orders(|open| open.due_ms <= Some(now_ms));
         let (polled_digests, moved_digests): (Vec<_>, Vec<_>) =
             overdue_digests.into_iter().partition(|order_digest| {
                 let open = &self.orders[order_digest];
-                open.trade_digest.is_some() || open.coordinator == Some(self.get_leader())
+                open.root.is_some() || open.coordinator == Some(self.get_leader())
             });
         self.requeue_orders(moved_digests);
         let (mut orders, next_poll_ms) = (Vec::new(), now_ms + self.get_outcome_timeout_ms());
@@ -369,7 +382,7 @@ impl VenueLink {
         }
         let min_scan_ms = if orders.is_empty() { now_ms + MIN_TIMEOUT_MS } else { next_poll_ms };
         let sent_orders =
-            self.orders.values().filter(|open| open.coordinator.is_some() || open.trade_digest.is_some());
+            self.orders.values().filter(|open| open.coordinator.is_some() || open.root.is_some());
         self.next_scan_ms =
             sent_orders.filter_map(|open| open.due_ms).min().map(|due_ms| due_ms.max(min_scan_ms));
         orders
@@ -378,9 +391,7 @@ impl VenueLink {
     /// Returns the orders that are not queued and that `is_listed` accepts, in order of due time.
     fn list_sent_orders(&self, is_listed: impl Fn(&OpenOrder) -> bool) -> Vec<Digest> {
         let mut orders: Vec<_> = (self.orders.iter())
-            .filter(|(_, open)| {
-                (open.coordinator.is_some() || open.trade_digest.is_some()) && is_listed(open)
-            })
+            .filter(|(_, open)| (open.coordinator.is_some() || open.root.is_some()) && is_listed(open))
             .map(|(order_digest, open)| (open.due_ms, *order_digest))
             .collect();
         orders.sort_unstable();
@@ -397,8 +408,7 @@ impl VenueLink {
     /// Queues the unmatched ones of `order_digests` ahead of new orders.
     fn requeue_orders(&mut self, order_digests: Vec<Digest>) {
         for order_digest in order_digests.into_iter().rev() {
-            if let Some(open) = self.orders.get_mut(&order_digest).filter(|open| open.trade_digest.is_none())
-            {
+            if let Some(open) = self.orders.get_mut(&order_digest).filter(|open| open.root.is_none()) {
                 open.coordinator = None;
                 self.queue.push_front(order_digest);
             }

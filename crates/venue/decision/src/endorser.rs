@@ -215,6 +215,9 @@ impl Endorser {
         }
         if let Some(batch) = self.store.get(&certificate.root).filter(|batch| batch.sealed.is_some()) {
             batch.trades.iter().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
+            if batch.coordinator != context.committee.own_index {
+                context.delivery.schedule_offer(context.now_ms, &certificate);
+            }
         }
     }
 

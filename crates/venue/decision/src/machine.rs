@@ -365,6 +365,7 @@ impl DecisionCore {
         coordinator.advance(context, auctioneer, endorser);
         auctioneer.send_messages(context);
         endorser.advance(context);
+        context.delivery.send_due_offers(context.now_ms, &context.committee, &mut context.effects.outbox);
         endorser
             .drop_copy
             .advance(&mut context.effects, |result| Completion(CompletionKind::Archived(result)));
@@ -377,6 +378,7 @@ impl DecisionCore {
             self.signer.get_next_deadline_ms(),
             self.endorser.get_next_deadline_ms(),
             self.endorser.drop_copy.get_next_deadline_ms(),
+            self.context.delivery.get_next_deadline_ms(),
             self.context.disputes.get_next_deadline_ms(),
         ];
         deadlines.into_iter().flatten().min()

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, MerkleTree, hash, impl_redacted_debug};
 use vireo_protocol::{
-    DecisionCertificate, Side, compute_decision_digests,
+    DecisionCertificate, Revision, Side, compute_decision_digests,
     wire::{Channel, Message},
 };
 
@@ -154,6 +154,10 @@ pub enum BodyMessage {
     Unsubscribe,
     /// Answers a fetch, by root.
     Bodies(Vec<(Digest, Arc<BatchBody>)>),
+    /// From a decision node that has signed these certificates, as (root, revision), and can deliver their batches.
+    Offer(Vec<(Digest, Revision)>),
+    /// Answers an offer with those that the instruction node has never received.
+    Missing { roots: Vec<Digest> },
 }
 
 impl Message for BodyMessage {

@@ -222,9 +222,14 @@ impl Attempt {
             self.notices.push((sender, notice.clone()));
         }
         let timeout_ms = context.venues.ledger_latency.get_upper_bound_ms().min(MAX_LEDGER_TIMEOUT_MS);
-        let (link, trade_digest) =
-            (context.venues.get_link(sender.venue), notice.decision.decision.trade_digest);
-        link.record_match(context.now_ms, sender.index, &self.digest, trade_digest, timeout_ms);
+        let Some(root) = notice.decision.compute_root() else { return false };
+        context.venues.get_link(sender.venue).record_match(
+            context.now_ms,
+            sender.index,
+            &self.digest,
+            root,
+            timeout_ms,
+        );
         let is_first_report = self.matched.is_none() && find_open_path(&mut self.paths, sender).is_some();
         if is_first_report {
             self.matched = Some((context.now_ms, sender));

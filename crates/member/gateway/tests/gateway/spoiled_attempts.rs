@@ -3,6 +3,7 @@
 mod best_quote;
 mod known_issues;
 mod penalties;
+mod withheld_batches;
 
 use std::{cell::RefCell, rc::Rc};
 

@@ -362,7 +362,7 @@ impl Fixture {
         for envelope in
             self.simulation.take_messages(self.network.configuration.venues[0].instruction_nodes[0])
         {
-            if envelope.channel == Channel::CertificateRequest {
+            if matches!(envelope.channel, Channel::CertificateRequest | Channel::BatchBody) {
                 continue;
             }
             assert_eq!(envelope.channel, Channel::ToInstruction);
@@ -445,13 +445,7 @@ impl Fixture {
                     assert_eq!(notice.decision.compute_root(), Some(certificate.root));
                     let order_digest = notice.order_digest;
                     if gateway == self.client_gateway {
-                        self.link.record_match(
-                            now_ms,
-                            index,
-                            &order_digest,
-                            notice.decision.decision.trade_digest,
-                            0,
-                        );
+                        self.link.record_match(now_ms, index, &order_digest, certificate.root, 0);
                         self.get_order_mut(&order_digest).notice = Some(notice);
                         self.conclude_order(&order_digest);
                     } else {

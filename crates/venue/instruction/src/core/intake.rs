@@ -51,14 +51,23 @@ impl InstructionCore {
         }
     }
 
-    pub(super) fn handle_bodies(&mut self, envelope: &Envelope) {
-        if self.is_decision_node(&envelope.peer)
-            && let Ok(BodyMessage::Bodies(bodies)) = envelope.decode()
-        {
-            bodies
+    pub(super) fn handle_body_message(&mut self, envelope: &Envelope, outbox: &mut Outbox) {
+        match envelope.decode().ok().filter(|_| self.is_decision_node(&envelope.peer)) {
+            Some(BodyMessage::Bodies(bodies)) => bodies
                 .iter()
                 .take(MAX_FETCHED_BODIES)
-                .for_each(|(root, body)| self.backlog.add_body(*root, body));
+                .for_each(|(root, body)| self.backlog.add_body(*root, body)),
+            Some(BodyMessage::Offer(offers)) => {
+                let keys = offers.into_iter().map(|(root, revision)| BatchKey { root, revision });
+                let is_missing =
+                    |key: &BatchKey| self.backlog.get_entry(key).is_none() && !self.backlog.is_closed(key);
+                let roots: Vec<_> =
+                    keys.take(MAX_FETCHED_BODIES).filter(is_missing).map(|key| key.root).collect();
+                if !roots.is_empty() {
+                    outbox.send(envelope.peer, &BodyMessage::Missing { roots });
+                }
+            }
+            _ => {}
         }
     }
 

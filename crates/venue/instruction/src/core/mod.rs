@@ -193,7 +193,7 @@ impl InstructionCore {
             }
             _ if !self.budgets.try_spend_tokens(now_ms, budget_key, PEER_BUDGET, byte_count) => {}
             Channel::ToInstruction => self.handle_batch(now_ms, envelope, &mut effects.outbox),
-            Channel::BatchBody => self.handle_bodies(envelope),
+            Channel::BatchBody => self.handle_body_message(envelope, &mut effects.outbox),
             Channel::CertificateRequest if self.venue.decision_nodes.contains(&envelope.peer) => {
                 if let Ok(CertificateRequest { root }) = envelope.decode()
                     && let Some(certificate) = self.defender.find_certificate(&root)
