@@ -4,6 +4,9 @@
 //! ledger may still apply what an earlier process has signed, so after a restart new operations wait until all such
 //! attempts have expired. The book then holds every id and every amount against which they are checked.
 //!
+//! Another process may have run during a gap in this one's reads, so the wait repeats after one. An attempt's lifetime
+//! counts from the block up to which the book is complete, so it has expired before such a process signs anything.
+//!
 //! An issuer without any operation on the ledger skips that wait. It signs no batch until its wait is over and the
 //! ledger has an operation, so every process that could meet an earlier one's batch does wait.
 
@@ -37,7 +40,7 @@ use crate::{
     signer::Signer,
 };
 
-/// How long after the latest certified header an attempt stays valid. A new attempt follows once it has expired.
+/// How long after the latest complete header an attempt stays valid. A new attempt follows once it has expired.
 const ATTEMPT_LIFETIME_MS: u64 = 10_000;
 /// A claim is dropped while this many operations are pending, and its gateway repeats it.
 const MAX_OPERATIONS_FOR_CLAIMS: usize = 1 << 16;
@@ -307,7 +310,11 @@ impl IssuerCore {
     }
 
     fn handle_complete(&mut self, header: Header) {
-        if self.complete.replace(header).is_some() {
+        if let Some(previous) = self.complete.replace(header) {
+            if header.ledger_time_ms >= previous.ledger_time_ms + ATTEMPT_LIFETIME_MS {
+                (self.earlier_expiry_ms, self.is_first_run) =
+                    (header.ledger_time_ms + ATTEMPT_LIFETIME_MS, false);
+            }
             return;
         }
         self.earlier_expiry_ms = header.ledger_time_ms + ATTEMPT_LIFETIME_MS;
@@ -353,7 +360,10 @@ impl IssuerCore {
     fn start_attempts(&mut self, effects: &mut Effects<EncodedSubmission>) {
         let (Some(complete), Some(latest)) = (self.complete, self.ledger.get_header()) else { return };
         self.pending.finish_attempts(complete.ledger_time_ms);
-        let expiry_ms = latest.ledger_time_ms + ATTEMPT_LIFETIME_MS;
+        let expiry_ms = complete.ledger_time_ms + ATTEMPT_LIFETIME_MS;
+        if expiry_ms <= latest.ledger_time_ms {
+            return;
+        }
         let can_batch = self.have_earlier_attempts_expired()
             && self.book.has_operations()
             && self.signer.configuration.get_rules().allows_remittances();

@@ -1,6 +1,10 @@
 //! Deposits that share a ledger event.
 
 use vireo_issuer::api::*;
+use vireo_protocol::{PaymentKind, Submission, rpc::LedgerRequest};
+use vireo_prover::{
+    PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance, testing::derive_test_keys,
+};
 
 use crate::fixture::*;
 
@@ -53,4 +57,47 @@ fn credit_once_the_ids_of_a_batch_that_was_in_flight_at_a_wipe() {
         fixture.simulation.run_for(15_000);
         assert_eq!(fixture.get_supply().get_outstanding(), Some(expected_supply));
     }
+}
+
+#[test]
+fn credit_once_the_ids_that_a_replacement_has_signed_during_a_pause() {
+    let mut fixture = create_fixture(4);
+    fixture
+        .simulation
+        .set_message_filter(|_, envelope| !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_))));
+    fixture.start_call(create_deposits("client-0", 0..20));
+    fixture.simulation.run_for(500);
+    fixture.simulation.pause_node(get_issuer());
+    fixture.simulation.run_for(15_000);
+
+    // The replacement's batch is stored, but a halt delays it until the first process has returned.
+    fixture.committee.set_halted(true);
+    let (network, keys) = (&mut fixture.network, derive_test_keys("issuer"));
+    let asset = network.get_asset_id("USD");
+    let draft = PaymentDraft {
+        kind: PaymentKind::Deposit,
+        payment_tag: Default::default(),
+        funding: Default::default(),
+        payouts: vec![PayoutDraft {
+            payee: derive_test_keys("client-0").address,
+            amounts: vec![(asset, 20)],
+        }],
+        expiry_ms: fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + 10_000,
+    };
+    let remittance = Remittance::Deposits((0..20).map(|index| (format_id(index), asset, 1)).collect());
+    let batch = create_payment_with_remittance(
+        &keys,
+        &network.configuration,
+        draft,
+        Some(remittance),
+        &mut network.rng,
+    );
+    fixture.committee.submit(&Submission::Payment(batch.unwrap()));
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.simulation.resume_node(get_issuer());
+    fixture.simulation.run_for(5_000);
+    fixture.committee.set_halted(false);
+
+    fixture.simulation.run_for(30_000);
+    assert_eq!(fixture.get_supply().get_outstanding(), Some(120));
 }
