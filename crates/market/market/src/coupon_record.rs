@@ -218,6 +218,7 @@ impl Market {
             let Some((old_terms, terms)) = old.get_bond_terms().zip(new.get_bond_terms()) else { continue };
             let id = new.id.clone();
             if let Some(CouponRecord { coupon, .. }) = self.list_detached_coupons(&id).pop()
+                && coupon.is_continued_by(old_terms, self.settlement_date)
                 && !coupon.is_continued_by(terms, date)
             {
                 let coupon_date = coupon.date;

@@ -258,6 +258,20 @@ fn start_the_next_period_on_the_date_of_a_recorded_coupon() {
 }
 
 #[test]
+fn add_a_holiday_after_a_stored_correction_has_moved_a_recorded_coupon() {
+    let mut market = create_market();
+    market = apply_change(&market, create_correction(&market, |bond| bond.ex_dividend_days = 3));
+    market = apply_change(&market, create_roll("2027-02-15"));
+    market = apply_change(
+        &market,
+        create_correction(&market, |bond| bond.maturity_date = parse_text("2034-08-14")),
+    );
+
+    let holiday = MarketChange::AddHoliday(parse_text("2027-08-12"));
+    assert_eq!(market.check_update(&create_update(holiday)), Ok(()));
+}
+
+#[test]
 fn refuse_to_extend_a_bond_that_has_matured() {
     let mut market = create_market();
     market = apply_change(
