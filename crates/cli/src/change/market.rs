@@ -145,15 +145,7 @@ impl MarketProposal {
         if changes.is_empty() {
             return Err(InvalidArgument::new("change", "it would change nothing").into());
         }
-        let affects_coupons = |change: &MarketChange| {
-            matches!(
-                change,
-                MarketChange::CorrectInstrument { .. }
-                    | MarketChange::AddHoliday(_)
-                    | MarketChange::RemoveHoliday(_)
-            )
-        };
-        if changes.iter().any(affects_coupons) {
+        if changes.iter().any(MarketChange::affects_coupons) {
             changes.push(MarketChange::RequireUnchangedCoupons);
         }
         let update = MarketUpdate { salt: Digest(rand::random()), changes };

@@ -69,6 +69,12 @@ pub enum MarketChange {
     RequireUnchangedCoupons,
 }
 
+impl MarketChange {
+    pub fn affects_coupons(&self) -> bool {
+        matches!(self, Self::CorrectInstrument { .. } | Self::AddHoliday(_) | Self::RemoveHoliday(_))
+    }
+}
+
 /// Changes that apply together or not at all.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use vireo_protocol::{ChangeAction, Configuration, Header};
 
-use crate::{BondInstrument, Date, Distribution, InstrumentId, Market, UpdateError, schedule::Schedule};
+use crate::{
+    BondInstrument, Date, Distribution, InstrumentId, Market, MarketChange, UpdateError, schedule::Schedule,
+};
 
 /// One period of a bond under one version of its terms.
 #[derive(Clone, Copy)]
@@ -133,9 +135,8 @@ impl Market {
                     open_period = Some((coupon.start_date, end_ms));
                     break;
                 }
-                let roll_count = rolls.partition_point(|roll| !coupon.is_detached(roll.previous_date));
-                let roll = rolls[..roll_count].last();
-                records.extend(roll.map(|roll| CouponRecord { coupon, record_time_ms: roll.ledger_time_ms }));
+                let record_time_ms = self.find_detaching_roll_ms(&coupon);
+                records.extend(record_time_ms.map(|record_time_ms| CouponRecord { coupon, record_time_ms }));
             }
             first_date = last_date;
         }
@@ -209,6 +210,37 @@ impl Market {
                 names,
             })
         })
+    }
+
+    /// Returns the other record times under which a stored ledger may hold a payment of `distribution`, and so needs the rest.
+    ///
+    /// A release without [`MarketChange::RequireUnchangedCoupons`] took the roll that detaches the coupon under the latest terms.
+    pub fn list_legacy_record_times_ms(
+        &self,
+        configuration: &Configuration,
+        distribution: &Distribution,
+    ) -> BTreeSet<u64> {
+        let is_legacy = |changes: &[MarketChange]| {
+            changes.iter().any(MarketChange::affects_coupons)
+                && !changes.contains(&MarketChange::RequireUnchangedCoupons)
+        };
+        let has_legacy_update =
+            self.history.updates.iter().any(|committed| is_legacy(&committed.update.changes));
+        let recorded = has_legacy_update.then(|| self.find_recorded_coupon(configuration, distribution));
+        let Some(CouponVersions { record, versions, .. }) = recorded.flatten() else {
+            return BTreeSet::new();
+        };
+        (versions.iter().filter(|coupon| coupon.is_detached(self.settlement_date)))
+            .filter_map(|coupon| self.find_detaching_roll_ms(coupon))
+            .filter(|time_ms| *time_ms != record.record_time_ms)
+            .collect()
+    }
+
+    /// Returns the ledger time of the last roll from a date on which trades included `coupon`.
+    fn find_detaching_roll_ms(&self, coupon: &Coupon) -> Option<u64> {
+        let rolls = &self.history.rolls;
+        let roll_count = rolls.partition_point(|roll| !coupon.is_detached(roll.previous_date));
+        Some(rolls[..roll_count].last()?.ledger_time_ms)
     }
 
     /// Fails if `next` prices a bond in conflict with a coupon that this market has detached, or with its maturity.

@@ -60,15 +60,18 @@ fn index_recorded_coupons(
         {
             let [asset, cash_asset] = [instrument.get_traded_asset(), instrument.get_cash_asset()]
                 .map(|asset| market.get_asset_id(&asset).expect("the instrument is listed"));
-            coupons.entry(record_time_ms).or_default().push(RecordedCoupon {
-                distribution: Distribution {
-                    instrument: instrument.id.clone(),
-                    coupon_date: Some(coupon.date),
-                },
-                record_time_ms,
-                asset,
-                issuer: configuration.issuers[cash_asset.get_issuer_index()],
-            });
+            let distribution =
+                Distribution { instrument: instrument.id.clone(), coupon_date: Some(coupon.date) };
+            let legacy_times_ms = market.list_legacy_record_times_ms(configuration, &distribution);
+            // The issuer pays one of these claims, and its payment ends all of them.
+            for record_time_ms in legacy_times_ms.into_iter().chain([record_time_ms]) {
+                coupons.entry(record_time_ms).or_default().push(RecordedCoupon {
+                    distribution: distribution.clone(),
+                    record_time_ms,
+                    asset,
+                    issuer: configuration.issuers[cash_asset.get_issuer_index()],
+                });
+            }
         }
     }
     coupons

@@ -14,10 +14,13 @@ use vireo_market::{
 };
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
-    ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, Refusal, Rules, Submission,
+    ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, PaymentKind, Refusal, Rules, Submission,
     rpc::OriginRange, wire::Envelope,
 };
-use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_key, derive_test_keys};
+use vireo_prover::{
+    PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance,
+    testing::{BOND_ID, create_genesis_spec, derive_test_key, derive_test_keys},
+};
 
 use crate::{
     changes::{ask_node, change_market, commit_change, commit_update, create_roll, schedule_roll},
@@ -637,6 +640,50 @@ fn pay_the_holders_at_the_change_that_makes_a_bond_ex_dividend() {
 
         check_dealer_cash(&mut fixture, [11 * COUPON_PER_MILLION, 9 * COUPON_PER_MILLION]);
     }
+}
+
+#[test]
+fn pay_the_rest_of_a_coupon_at_the_record_time_of_its_stored_payment() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| bond.ex_dividend_days = 3);
+    roll_date(&mut fixture, "2027-02-09");
+    let record_time_ms = fixture.network.market.history.rolls[0].ledger_time_ms;
+    transfer_million(&mut fixture, "between");
+    change_market(&mut fixture, MarketChange::AddHoliday("2027-02-11".parse().unwrap()));
+    roll_date(&mut fixture, COUPON_DATE);
+    DEALERS.into_iter().for_each(|dealer| fixture.simulation.wipe_node(get_gateway(dealer)));
+    announce_coupon(&mut fixture);
+
+    // An earlier release has paid the first dealer for its holding at the roll.
+    let (network, keys, payee) =
+        (&mut fixture.network, derive_test_keys("issuer"), derive_test_keys(DEALERS[0]).address);
+    let distribution =
+        Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
+    let draft = PaymentDraft {
+        kind: PaymentKind::Deposit,
+        payment_tag: keys.viewing_key.0.derive_digest("vireo/coupon-tag", &(&distribution, payee.account)),
+        funding: Default::default(),
+        payouts: vec![PayoutDraft {
+            payee,
+            amounts: vec![(network.get_asset_id("USD"), 10 * COUPON_PER_MILLION)],
+        }],
+        expiry_ms: u64::MAX,
+    };
+    let remittance =
+        Remittance::Coupon { id: distribution.to_string(), distribution, record_time_ms, face: 10 * MILLION };
+    let payment = create_payment_with_remittance(
+        &keys,
+        &network.configuration,
+        draft,
+        Some(remittance),
+        &mut network.rng,
+    );
+    fixture.committee.submit(&Submission::Payment(payment.unwrap()));
+    fixture.run_for(2_000);
+    DEALERS.into_iter().for_each(|dealer| fixture.simulation.restart_node(get_gateway(dealer)));
+    fixture.run_for(5_000);
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
 }
 
 /// The corrections have no [`MarketChange::RequireUnchangedCoupons`], like those in a stored history.
