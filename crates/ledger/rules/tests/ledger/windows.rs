@@ -118,3 +118,18 @@ fn end_each_window_in_the_first_block_a_whole_window_after_its_certificate_and_r
         assert_eq!([0, 12].map(|slot| tree.get_value(&StateKey::Windows(slot)).is_some()), [true, false]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the window has lost the delay of its certificate")]
+fn give_a_whole_window_to_a_block_whose_certificate_a_stall_delayed_under_rules_1() {
+    let mut chain = Chain::with_genesis(|spec| {
+        (spec.version, spec.parameters.proof_scheme) = (1, vireo_crypto::ProofScheme::Lookup);
+    });
+    let trade = chain.accept_uncertified_claim();
+    chain.execute_block(1_000, 0, &[]);
+    let certified_at_ms = chain.get_time_ms();
+    while chain.get_time_ms() + 100 < certified_at_ms + chain.parameters.challenge_window_ms {
+        chain.execute_block(100, chain.ledger.get_header().height, &[]);
+    }
+    assert!(chain.get_claim_status(&trade).is_some(), "the window has lost the delay of its certificate");
+}

@@ -286,6 +286,20 @@ fn enforce_a_suspension_at_the_venue_if_the_gateways_ignore_it() {
     assert_eq!(fixture.count_trades(), 1);
 }
 
+/// The missing update could be a roll that records a coupon, so the order must wait, and must not fail.
+#[test]
+fn trade_a_bond_once_the_gateways_have_a_withheld_suspension() {
+    let mut fixture = Fixture::new_funded(4);
+    withhold_updates(&mut fixture, [CLIENT, DEALERS[1]].map(get_gateway).into());
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(3_000);
+    assert_eq!(fixture.count_trades(), 0);
+
+    withhold_updates(&mut fixture, Vec::new());
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
 #[test]
 fn accept_only_the_committed_update_and_serve_it_only_to_holders_of_the_market() {
     let mut fixture = create_fx_fixture(5);
