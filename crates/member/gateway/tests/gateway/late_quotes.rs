@@ -1,13 +1,14 @@
 //! Time that the network or a gateway adds to a request or a quote delays the auction, and does not change its winner.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
 use vireo_protocol::{
-    Mode,
+    Event, Mode, Refusal,
     wire::{Channel, Envelope},
 };
+use vireo_prover::testing::BOND_ID;
 
 use crate::fixture::*;
 
@@ -131,4 +132,58 @@ fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry()
     }
 
     fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+/// Returns the network once the best dealer has won every order, while its rival's responses were up to 5 s late.
+fn trade_with_late_rival(note_count: usize) -> Fixture {
+    const ORDER_INTERVAL_MS: u64 = 250;
+    const DURATION_MS: u64 = 20_000;
+    let mut fixture = Fixture::new(8);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 200]);
+    let notes = vec![1_000 * MILLION / note_count as u64; note_count];
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &notes));
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    let (gateway, mut queue) = (get_gateway(DEALERS[0]), VecDeque::new());
+    for elapsed_ms in (0..DURATION_MS).step_by(50) {
+        if elapsed_ms % ORDER_INTERVAL_MS == 0 {
+            fixture.start_order(&create_order(&elapsed_ms.to_string(), MILLION / 10, Mode::Proven));
+        }
+        let messages = Rc::new(RefCell::new(Vec::new()));
+        let delayed_messages = messages.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
+            delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
+            !is_delayed
+        });
+        fixture.run_for(50);
+        fixture.simulation.set_message_filter(|_, _| true);
+        let due_ms = (elapsed_ms + elapsed_ms.min(5_000)).min(DURATION_MS - 50);
+        queue.extend(messages.take().into_iter().map(|message| (due_ms, message)));
+        while let Some((_, message)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= elapsed_ms) {
+            fixture.simulation.send_message(gateway, message);
+        }
+    }
+    for time_ms in (0..DURATION_MS).step_by(ORDER_INTERVAL_MS as usize) {
+        fixture.wait_for_settlement(&time_ms.to_string(), DEALERS[1]);
+    }
+    fixture
+}
+
+#[test]
+fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
+    let fixture = trade_with_late_rival(6);
+
+    let is_repeated = |event: &Event| {
+        matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
+    };
+    assert_eq!(fixture.count_events(is_repeated), 0);
+}
+
+#[test]
+fn lease_no_note_of_an_extended_auction_while_others_are_free() {
+    let fixture = trade_with_late_rival(1_000);
+
+    let is_collision =
+        |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
+    assert_eq!(fixture.count_events(is_collision), 0);
 }

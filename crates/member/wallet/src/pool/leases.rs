@@ -61,6 +61,9 @@ pub(super) struct Leases {
     pub waiting: VecDeque<LeaseRequest>,
     /// By ticket, and so oldest first.
     pub granted: BTreeMap<u64, Lease>,
+    /// The amount and id of the latest leased note. An auction can outlast its lease, so the next leases continue from
+    /// it instead of taking the notes that have just been released.
+    cursor: (u64, GroupId),
     /// The start times of the leases within [`RATE_WINDOW_MS`] of the latest, counted while the pool is busy.
     recent_times_ms: VecDeque<u64>,
 }
@@ -134,9 +137,10 @@ impl<H: Copy> NotePool<H> {
                 }
                 note = self.notes.list_free_notes().next().filter(|(amount, _)| *amount > 0 && !is_splitting);
             }
-            let Some((_, group)) = note else {
+            let Some((amount, group)) = note else {
                 return self.find_next_stale_ms();
             };
+            self.leases.cursor = (amount, group);
             self.grant_lease(now_ms, &request, group);
         }
     }
@@ -145,7 +149,7 @@ impl<H: Copy> NotePool<H> {
     pub(super) fn list_useful_notes(&self) -> impl Iterator<Item = (u64, GroupId)> {
         let lease_amount = self.compute_lease_amount();
         let large_amount = lease_amount.saturating_mul(2);
-        (self.notes.list_free_range(lease_amount.div_ceil(2), large_amount - 1).rev())
+        (self.notes.cycle_free_range(lease_amount.div_ceil(2), large_amount - 1, self.leases.cursor))
             .chain(self.notes.list_free_range(large_amount, u64::MAX))
     }
 

@@ -68,6 +68,18 @@ impl NoteSet {
         self.free_notes.range((min_amount, 0)..=(max_amount, GroupId::MAX)).copied()
     }
 
+    /// Returns the notes of [`Self::list_free_range`] in descending order, starting below `cursor` and wrapping around.
+    pub fn cycle_free_range(
+        &self,
+        min_amount: u64,
+        max_amount: u64,
+        cursor: (u64, GroupId),
+    ) -> impl Iterator<Item = (u64, GroupId)> {
+        let (first, last) = ((min_amount, 0), (max_amount, GroupId::MAX));
+        let cursor = cursor.clamp(first, last);
+        self.free_notes.range(first..cursor).rev().chain(self.free_notes.range(cursor..=last).rev()).copied()
+    }
+
     /// Returns the amount of `group`, unless it is spent or about to be.
     pub fn find_unmatched_amount(&self, group: &GroupId) -> Option<u64> {
         self.slots.get(group).filter(|slot| slot.contention < SPENDING_WEIGHT).map(|slot| slot.amount)

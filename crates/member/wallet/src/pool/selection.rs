@@ -61,13 +61,10 @@ impl<H: Copy> NotePool<H> {
             return Some(notes.into_iter().map(|(_, group)| group).collect());
         }
         let upcoming_count = 1 + self.leases.open_count / LEASES_PER_UPCOMING_LEASE;
-        let upcoming_notes: Vec<_> = self.list_useful_notes().take(upcoming_count).collect();
-        // The upcoming notes are adjacent in the order of amounts.
-        let bounds = upcoming_notes.iter().min().zip(upcoming_notes.iter().max());
-        let free_notes = self
-            .notes
-            .list_free_notes()
-            .filter(|note| bounds.is_none_or(|(min, max)| note < min || note > max));
+        let mut upcoming_notes: Vec<_> = self.list_useful_notes().take(upcoming_count).collect();
+        upcoming_notes.sort_unstable();
+        let free_notes =
+            self.notes.list_free_notes().filter(|note| upcoming_notes.binary_search(note).is_err());
         let mut free_notes: Vec<_> = free_notes.take(max_input_count).collect();
         let covering_count = free_notes.partition_point(|(note_amount, _)| *note_amount >= amount);
         let min_count = count_covering_notes(&free_notes, amount).unwrap_or(free_notes.len());
