@@ -17,6 +17,7 @@ use crate::{
     committee::{Committee, MemberIndex},
     context::Context,
     funding::FundingChecks,
+    intake::BUSY_RETRY_MS,
     peer::{DealerMask, RejectReason},
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
     requests::{DealerRequests, is_awaiting_recovery},
@@ -175,10 +176,13 @@ impl Auctioneer {
         response: Response,
     ) {
         let dealer = *response.get_dealer();
-        let Some(tracked) = self.book.get(&order_digest).filter(|tracked| tracked.is_awaiting(&dealer))
-        else {
+        let Some(tracked) = self.book.get(&order_digest) else { return };
+        if !response.is_timeout() && context.now_ms > tracked.wait.timeout_ms {
+            self.requests.record_answer(context, tracked, &dealer);
+        }
+        if !tracked.is_awaiting(&dealer) {
             return;
-        };
+        }
         let is_relayed = tracked.get_state() == AuctionState::Watching;
         let is_valid = if is_relayed {
             is_valid_response(&context.committee, &tracked.entry, &response, &mut context.rng)
@@ -243,15 +247,18 @@ impl Auctioneer {
                 self.exclude_dealer(context, &order_digest, dealer);
                 continue;
             }
-            self.release_auction(&order_digest);
-            let refusal = OrderRefusal::Invalid { reason: error.to_string() };
-            context.metrics.count_refusal(&refusal);
-            let tracked = self.book.get(&order_digest);
-            if let Some(gateway) =
-                tracked.and_then(|tracked| context.committee.find_client_gateway(tracked.get_order()))
-            {
-                context.send(gateway, &ToMember::Refused { order_digest, refusal });
-            }
+            self.refuse_auction(context, order_digest, OrderRefusal::Invalid { reason: error.to_string() });
+        }
+    }
+
+    fn refuse_auction(&mut self, context: &mut Context, order_digest: Digest, refusal: OrderRefusal) {
+        self.release_auction(&order_digest);
+        context.metrics.count_refusal(&refusal);
+        let tracked = self.book.get(&order_digest);
+        if let Some(gateway) =
+            tracked.and_then(|tracked| context.committee.find_client_gateway(tracked.get_order()))
+        {
+            context.send(gateway, &ToMember::Refused { order_digest, refusal });
         }
     }
 
@@ -287,6 +294,7 @@ impl Auctioneer {
         if !tracked.wait.has_ended && tracked.wait.deadline_ms <= context.now_ms {
             self.requests.extend_wait(context, tracked);
         }
+        let is_overloaded = tracked.wait.has_ended && self.requests.is_overloaded(context, tracked);
         let (entry, deadline_ms, mut omitted_responses) =
             (tracked.entry.clone(), tracked.wait.deadline_ms, Vec::new());
         for response in &entry.auction.responses {
@@ -301,10 +309,10 @@ impl Auctioneer {
                 self.exclude_dealer(context, order_digest, *dealer);
             }
         }
-        if omitted_responses.is_empty() {
-            Ok(deadline_ms)
-        } else {
-            Err(RejectReason::Omitted(omitted_responses))
+        match (omitted_responses.is_empty(), is_overloaded) {
+            (true, false) => Ok(deadline_ms),
+            (true, true) => Err(RejectReason::Invalid),
+            (false, _) => Err(RejectReason::Omitted(omitted_responses)),
         }
     }
 
@@ -351,7 +359,7 @@ impl Auctioneer {
     }
 
     /// Handles the due timers, and returns the auctions that have closed.
-    pub fn close_due_auctions(&mut self, context: &Context) -> Vec<Digest> {
+    pub fn close_due_auctions(&mut self, context: &mut Context) -> Vec<Digest> {
         let (now_ms, mut closed_digests) = (context.now_ms, Vec::new());
         self.book.remove_expired(now_ms);
         while let Some(tracked) = self.book.pop_due_timer(now_ms) {
@@ -366,6 +374,12 @@ impl Auctioneer {
                 self.update_timer(now_ms, &order_digest);
             } else if is_awaiting_recovery(context, tracked) {
                 self.release_auction(&order_digest);
+            } else if self.requests.is_overloaded(context, tracked) {
+                self.refuse_auction(
+                    context,
+                    order_digest,
+                    OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS },
+                );
             } else if !self.funding.start_check(tracked) {
                 self.book.set_state(&order_digest, AuctionState::Proposing, None);
                 closed_digests.push(order_digest);

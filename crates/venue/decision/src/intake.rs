@@ -14,7 +14,7 @@ use crate::{auctioneer::Auctioneer, context::Context, notices::Notifier, store::
 pub(crate) const MAX_BACKLOG_MS: u64 = 500;
 /// From this multiple of [`MAX_BACKLOG_MS`], orders are refused whatever their credit.
 const REFUSAL_BACKLOG_RATIO: u64 = 3;
-const BUSY_RETRY_MS: u32 = 200;
+pub(crate) const BUSY_RETRY_MS: u32 = 200;
 const MARKET_RETRY_MS: u32 = 50;
 
 /// What a gateway asks this member to do with an order, apart from repeating a known outcome.

@@ -3,6 +3,9 @@
 //! A correct gateway answers every request, at the latest with a signed timeout, so a missing response is in transit
 //! or its gateway is faulty. A client can send requests that a correct gateway drops, so lateness is counted for each
 //! pair of gateways. See `journal/late-quotes.md`.
+//!
+//! One gateway that is alive and late may be faulty, and must not stop an order. Two show an overload, which must not
+//! change an auction's winner.
 
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
@@ -14,6 +17,9 @@ pub(crate) const TRANSIT_MS: u64 = 100;
 pub(crate) const EXTENSION_STEP_MS: u64 = 250;
 /// A gateway that is overdue and sends nothing for this long is not waited for, until it responds or connects.
 const MAX_SILENCE_MS: u64 = vireo_market::messages::MAX_EXTENSION_MS;
+/// An answer that arrives this long after the quote timeout shows a backlog for the next [`BACKLOG_WINDOW_MS`].
+const MIN_BACKLOG_MS: u64 = 500;
+const BACKLOG_WINDOW_MS: u64 = 5_000;
 /// A token is a millisecond in which a dealer's gateway extends any number of one client gateway's auctions.
 const EXTENSION_BUDGET: Budget = Budget { capacity: 60_000, period_ms: 300_000 };
 /// A token is one repeated request, so the repeats do not grow with a gateway's backlog.
@@ -42,6 +48,8 @@ pub(crate) struct LateGateways {
     repeat_budgets: Budgets<PublicKey>,
     /// The latest outage of each gateway of the market.
     outages: HashMap<PublicKey, Outage>,
+    /// By client gateway and dealer gateway, when an answer of the latter last showed a backlog.
+    backlog_times_ms: HashMap<PublicKey, HashMap<PublicKey, u64>>,
 }
 
 impl LateGateways {
@@ -59,6 +67,21 @@ impl LateGateways {
         self.get_silence_ms(now_ms, pair) < TRANSIT_MS
     }
 
+    pub fn record_answer(&mut self, now_ms: u64, pair: GatewayPair, timeout_ms: u64) {
+        if now_ms >= timeout_ms + MIN_BACKLOG_MS {
+            self.backlog_times_ms.entry(pair.client_gateway).or_default().insert(pair.dealer_gateway, now_ms);
+        }
+    }
+
+    /// Returns whether the pair's dealer gateway and another one are both working through long backlogs.
+    pub fn is_overloaded(&self, now_ms: u64, pair: &GatewayPair) -> bool {
+        let is_recent = |time_ms: &u64| now_ms < time_ms + BACKLOG_WINDOW_MS;
+        self.backlog_times_ms.get(&pair.client_gateway).is_some_and(|times_ms| {
+            times_ms.get(&pair.dealer_gateway).is_some_and(is_recent)
+                && times_ms.values().filter(|time_ms| is_recent(time_ms)).count() > 1
+        })
+    }
+
     fn get_silence_ms(&self, now_ms: u64, pair: &GatewayPair) -> u64 {
         let clients = self.silent_since_ms.get(&pair.dealer_gateway);
         clients.and_then(|clients| clients.get(&pair.client_gateway)).map_or(0, |since_ms| now_ms - since_ms)
@@ -70,7 +93,7 @@ impl LateGateways {
         if now_ms >= *clients.entry(pair.client_gateway).or_insert(now_ms) + MAX_SILENCE_MS {
             return false;
         }
-        if overdue_ms < EXTENSION_STEP_MS {
+        if overdue_ms < EXTENSION_STEP_MS || self.is_overloaded(now_ms, &pair) {
             return true;
         }
         let (charged_until_ms, end_ms) =

@@ -10,7 +10,7 @@ use vireo_market::{
 use vireo_rounds::RoundQueues;
 
 use crate::{
-    book::{AuctionState, Book, TrackedAuction},
+    book::{AuctionState, Book, TrackedAuction, compute_dealer_mask},
     context::Context,
     late_gateways::{EXTENSION_STEP_MS, GatewayPair, LateGateways, TRANSIT_MS},
     peer::{DealerMask, PeerMessage},
@@ -129,6 +129,20 @@ impl DealerRequests {
     pub fn has_dealer_outage(&self, context: &Context, tracked: &TrackedAuction) -> bool {
         list_awaited_pairs(context, tracked, DealerMask::MAX)
             .any(|(_, pair)| self.gateways.is_restarting(context.now_ms, &pair.dealer_gateway))
+    }
+
+    /// Notes how late the first quote or decline of `dealer` is. A correct gateway can defer a timeout.
+    pub fn record_answer(&mut self, context: &Context, tracked: &TrackedAuction, dealer: &PublicKey) {
+        let dealers = compute_dealer_mask(tracked.get_order(), dealer) & tracked.wait.asked_dealers;
+        for (_, pair) in list_awaited_pairs(context, tracked, dealers) {
+            self.gateways.record_answer(context.now_ms, pair, tracked.wait.timeout_ms);
+        }
+    }
+
+    /// Returns whether an overload delays a missing response, so that the auction must not close without it.
+    pub fn is_overloaded(&self, context: &Context, tracked: &TrackedAuction) -> bool {
+        list_awaited_pairs(context, tracked, DealerMask::MAX)
+            .any(|(_, pair)| self.gateways.is_overloaded(context.now_ms, &pair))
     }
 
     /// Repeats the open requests to a gateway that was disconnected.

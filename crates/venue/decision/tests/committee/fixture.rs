@@ -78,6 +78,8 @@ pub struct ScriptedOrder {
     pub auction: Auction,
     pub sent_ms: u64,
     think_times_ms: BTreeMap<PublicKey, u64>,
+    /// The time that each dealer's gateway adds to its response.
+    pub backlogs_ms: BTreeMap<PublicKey, u64>,
     /// When each dealer that has been asked has its response.
     ready_times_ms: BTreeMap<PublicKey, u64>,
     /// (dealer, member) for each request that is not answered yet.
@@ -245,6 +247,7 @@ impl Fixture {
             auction: auction.clone(),
             sent_ms: self.simulation.get_time_ms(),
             think_times_ms: dealers.zip(think_times_ms.iter().copied()).collect(),
+            backlogs_ms: BTreeMap::new(),
             ready_times_ms: BTreeMap::new(),
             open_requests: Vec::new(),
             open_order: None,
@@ -435,7 +438,8 @@ impl Fixture {
                     } else {
                         think_time_ms.min(timeout_ms)
                     };
-                    order.ready_times_ms.entry(dealer).or_insert(now_ms + delay_ms);
+                    let backlog_ms = order.backlogs_ms.get(&dealer).copied().unwrap_or(0);
+                    order.ready_times_ms.entry(dealer).or_insert(now_ms + delay_ms + backlog_ms);
                     order.open_requests.push((dealer, member));
                 }
             }

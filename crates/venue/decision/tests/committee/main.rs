@@ -9,4 +9,5 @@ mod fixture;
 mod funding;
 mod leaders;
 mod losses;
+mod overload;
 mod quotas;

@@ -1,0 +1,48 @@
+//! An overload fails auctions instead of changing their winners, and one late gateway fails none.
+
+use vireo_market::messages::OrderRefusal;
+use vireo_prover::testing::derive_test_key;
+
+use crate::fixture::*;
+
+const ORDER_COUNT: u64 = 50;
+
+/// Sends an order every 200 ms, while two gateways' backlogs grow to `max_backlogs_ms`. `dealer-1` has the best quote.
+fn run_backlog(max_backlogs_ms: [u64; 2]) -> Fixture {
+    let mut fixture = Fixture::new(1);
+    for index in 0..ORDER_COUNT {
+        let order_id = fixture.prepare_order();
+        fixture.network.expiry_ms += 2_000;
+        let auction = fixture.network.create_bond_auction(&order_id);
+        let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+        let dealers = ["dealer-0", "dealer-1"].map(derive_test_key).into_iter();
+        fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
+            dealers.zip(max_backlogs_ms.map(|backlog_ms| backlog_ms.min(index * 200))).collect();
+        fixture.run_for(200);
+    }
+    fixture.run_for(6_000);
+    fixture
+}
+
+fn count_incomplete_auctions(fixture: &Fixture) -> usize {
+    let auctions = fixture.certified_batches.iter().flat_map(|batch| &batch.auctions);
+    auctions.filter(|auction| !auction.is_complete()).count()
+}
+
+#[test]
+fn certify_no_auction_without_its_best_quote_while_two_gateways_have_backlogs() {
+    let fixture = run_backlog([3_000, 5_000]);
+
+    assert_eq!(count_incomplete_auctions(&fixture), 0);
+    let is_busy = |order: &ScriptedOrder| matches!(order.refusal, Some(OrderRefusal::Busy { .. }));
+    assert!(fixture.orders.values().any(is_busy));
+    assert!(fixture.orders.values().all(|order| order.notice.is_some() || is_busy(order)));
+}
+
+#[test]
+fn certify_every_order_while_one_gateway_has_a_backlog() {
+    let fixture = run_backlog([0, 5_000]);
+
+    assert!(fixture.orders.values().all(|order| order.notice.is_some()));
+    assert!(count_incomplete_auctions(&fixture) > 0);
+}
