@@ -38,6 +38,15 @@ pub trait Core {
         None
     }
 
+    /// Returns whether a message to a venue only answers a request, and so cannot undo another process's final answer.
+    /// It also leaves while the node holds its lease at fewer than a quorum.
+    fn is_answer(_envelope: &Envelope) -> bool
+    where
+        Self: Sized,
+    {
+        false
+    }
+
     /// Copies the core's counts for a scrape. It must not scan anything that grows with the load.
     fn report_metrics(&self, _now_ms: u64, _report: &mut Report) {}
 }

@@ -422,6 +422,10 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         self.core.is_ready()
     }
 
+    fn is_answer(envelope: &Envelope) -> bool {
+        C::is_answer(envelope)
+    }
+
     fn get_ledger_header(&self) -> Option<&Header> {
         self.core.get_ledger_header()
     }

@@ -38,6 +38,19 @@ struct LeaseState {
     may_run: bool,
     /// Until this time, a quorum grants the lease to no other process.
     held_until: Option<Instant>,
+    /// The same, unless a granting node lies. The process has held the lease, and too few other nodes remain for a quorum.
+    reserved_until: Option<Instant>,
+}
+
+impl LeaseState {
+    fn new(may_run: bool, has_held_lease: bool, states: [Option<NodeState>; SETTLEMENT_NODE_COUNT]) -> Self {
+        let reserved_until = find_expiry(states, SETTLEMENT_NODE_COUNT - SETTLEMENT_QUORUM + 1);
+        Self {
+            may_run,
+            held_until: find_expiry(states, SETTLEMENT_QUORUM),
+            reserved_until: reserved_until.filter(|_| has_held_lease),
+        }
+    }
 }
 
 /// The driver's side of a lease.
@@ -61,7 +74,7 @@ impl Lease {
         first_configuration: Arc<Configuration>,
     ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
         let is_needed = matches!(role, Role::Gateway | Role::Issuer);
-        let (state_sender, state) = watch::channel(LeaseState { may_run: !is_needed, held_until: None });
+        let (state_sender, state) = watch::channel(LeaseState::new(!is_needed, false, Default::default()));
         let (configuration, configuration_receiver) = watch::channel(None);
         let get_configuration =
             move || configuration_receiver.borrow().clone().unwrap_or(first_configuration.clone());
@@ -94,13 +107,21 @@ impl Lease {
     /// Without the lease, drops each message to a venue, and each submission once the core's `ledger_height` has
     /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
     /// of a process that crashed when it lost the lease, for which a replacement waits.
-    pub fn filter_envelopes(&mut self, envelopes: &mut Vec<Envelope>, ledger_height: Option<u64>) {
+    ///
+    /// A message for which `is_answer` holds needs only [`LeaseState::reserved_until`]: see [`crate::Core::is_answer`].
+    pub fn filter_envelopes(
+        &mut self,
+        envelopes: &mut Vec<Envelope>,
+        ledger_height: Option<u64>,
+        is_answer: fn(&Envelope) -> bool,
+    ) {
         if !self.is_needed || self.state.borrow().held_until > Some(Instant::now()) {
             self.held_height = ledger_height;
             return;
         }
+        let is_reserved = self.state.borrow().reserved_until > Some(Instant::now());
         envelopes.retain(|envelope| match envelope.channel {
-            Channel::ToVenue => false,
+            Channel::ToVenue => is_reserved && is_answer(envelope),
             Channel::LedgerRequest | Channel::AnonymousLedgerRequest if ledger_height > self.held_height => {
                 !matches!(borsh::from_slice(&envelope.payload), Ok(LedgerRequest::Submit(_)))
             }
@@ -128,7 +149,7 @@ async fn hold_lease(
     let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::generate(&mut rand::rng())) };
     let (endpoint, mut events) = Endpoint::start(config).await?;
     let (mut states, holder_id) = (HashMap::<PublicKey, NodeState>::new(), rand::random());
-    let (started_at, mut interval) = (Instant::now(), RETRY_INTERVAL);
+    let (started_at, mut interval, mut has_held_lease) = (Instant::now(), RETRY_INTERVAL, false);
     loop {
         let (configuration, sent_at) = (get_configuration(), Instant::now());
         endpoint.add_changed_peers(&configuration);
@@ -136,7 +157,10 @@ async fn hold_lease(
             let (token, sent_ms) =
                 (secret.derive_digest("vireo/lease", &node), (sent_at - started_at).as_millis() as u64);
             let create_request = |is_shared_key| {
-                Envelope::new(node, &LeaseRequest { token, holder_id, is_shared_key, sent_ms })
+                Envelope::new(
+                    node,
+                    &LeaseRequest { token, holder_id, is_shared_key, has_held_lease, sent_ms },
+                )
             };
             // A flood of unknown keys can displace `endpoint`, but not the node's own connections.
             if lease_state.borrow().may_run {
@@ -162,24 +186,33 @@ async fn hold_lease(
             let is_holder_alive = includes_correct_node(
                 |state| matches!(state, Some(NodeState::Refusing(first, latest)) if *latest - *first > LEASE_DURATION + RENEWAL_INTERVAL),
             );
-            ensure!(!is_holder_alive, "another process is running with this node's key; stop it first");
+            ensure!(
+                !is_holder_alive,
+                "another process is running with this node's key, or has replaced this one; stop it first"
+            );
             let is_refused = includes_correct_node(|state| matches!(state, Some(NodeState::Refusing(..))));
             let is_undecided = started_at.elapsed() < RENEWAL_INTERVAL
                 && includes_correct_node(|state| matches!(state, None | Some(NodeState::Refusing(..))));
-            let held_until = find_quorum_expiry(node_states);
-            lease_state.send_replace(LeaseState { may_run: !is_refused && !is_undecided, held_until });
+            let state = LeaseState::new(!is_refused && !is_undecided, has_held_lease, node_states);
+            let held_until = state.held_until;
+            // The nodes learn of a new holder before it writes anything.
+            if !has_held_lease && held_until > Some(Instant::now()) {
+                has_held_lease = true;
+                break;
+            }
+            lease_state.send_replace(state);
             interval =
                 if held_until > Some(sent_at + RENEWAL_INTERVAL) { RENEWAL_INTERVAL } else { RETRY_INTERVAL };
         }
     }
 }
 
-/// Returns the time until which a quorum grants the lease. Any two quorums share a correct node.
-fn find_quorum_expiry(states: [Option<NodeState>; SETTLEMENT_NODE_COUNT]) -> Option<Instant> {
+/// Returns the time until which `node_count` nodes grant the lease. Any two quorums share a correct node.
+fn find_expiry(states: [Option<NodeState>; SETTLEMENT_NODE_COUNT], node_count: usize) -> Option<Instant> {
     let mut expiries =
         states.map(|state| if let Some(NodeState::Granting(expiry)) = state { Some(expiry) } else { None });
     expiries.sort_unstable();
-    expiries[SETTLEMENT_NODE_COUNT - SETTLEMENT_QUORUM]
+    expiries[SETTLEMENT_NODE_COUNT - node_count]
 }
 
 fn update_state(states: &mut HashMap<PublicKey, NodeState>, started_at: Instant, event: TransportEvent) {
@@ -207,17 +240,44 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
+    async fn send_only_answers_to_a_venue_while_too_few_nodes_remain_for_another_holder() {
+        for (grant_count, has_held_lease, expected) in
+            [(11, true, &[0, 1][..]), (10, true, &[1]), (6, true, &[1]), (5, true, &[]), (10, false, &[])]
+        {
+            let grant = NodeState::Granting(Instant::now() + LEASE_DURATION);
+            let states = std::array::from_fn(|index| (index < grant_count).then_some(grant));
+            let state = watch::channel(LeaseState::new(true, has_held_lease, states)).1;
+            let (configuration, node_events) = (watch::channel(None).0, mpsc::channel(1).0);
+            let mut lease = Lease { is_needed: true, state, configuration, node_events, held_height: None };
+            let create_envelope = |kind: u8| Envelope {
+                peer: PublicKey([0; 32]),
+                channel: Channel::ToVenue,
+                payload: vec![kind].into(),
+            };
+            let mut envelopes = vec![create_envelope(0), create_envelope(1)];
+
+            lease.filter_envelopes(&mut envelopes, Some(1), |envelope| envelope.payload[0] == 1);
+
+            let kinds: Vec<_> = envelopes.iter().map(|envelope| envelope.payload[0]).collect();
+            assert_eq!(kinds, expected, "with {grant_count} grants");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn submit_nothing_new_after_a_pause_in_which_the_grants_expired() {
         let (started_at, mut states) = (Instant::now(), HashMap::new());
         let nodes: [_; SETTLEMENT_NODE_COUNT] = std::array::from_fn(|index| PublicKey([index as u8; 32]));
-        let (state_sender, state) = watch::channel(LeaseState { may_run: true, held_until: None });
+        let (state_sender, state) = watch::channel(LeaseState::new(true, true, Default::default()));
         let mut receive_grants = |node_count: usize, sent_ms| {
             for &node in &nodes[..node_count] {
                 let response = Envelope::new(node, &LeaseResponse { is_granted: true, sent_ms });
                 update_state(&mut states, started_at, TransportEvent::Message(response));
             }
-            let held_until = find_quorum_expiry(nodes.map(|node| states.get(&node).copied()));
-            state_sender.send_replace(LeaseState { may_run: true, held_until });
+            state_sender.send_replace(LeaseState::new(
+                true,
+                true,
+                nodes.map(|node| states.get(&node).copied()),
+            ));
         };
         let (configuration, node_events) = (watch::channel(None).0, mpsc::channel(1).0);
         let mut lease = Lease { is_needed: true, state, configuration, node_events, held_height: None };
@@ -229,7 +289,7 @@ mod tests {
         })));
         let mut is_sent = |ledger_height| {
             let mut envelopes = vec![Envelope::new(nodes[0], &request)];
-            lease.filter_envelopes(&mut envelopes, Some(ledger_height));
+            lease.filter_envelopes(&mut envelopes, Some(ledger_height), |_| false);
             !envelopes.is_empty()
         };
 

@@ -2,6 +2,7 @@
 //!
 //! Each settlement node grants a key's lease to one process at a time. It sees a token that is valid only at that
 //! node, so it cannot take the lease elsewhere. A process holds the lease while a quorum grants it.
+//! A process never gets it back from a later holder, whose answers it does not know.
 
 mod client;
 mod table;
@@ -25,6 +26,8 @@ pub struct LeaseRequest {
     holder_id: u64,
     /// Whether the connection has the node's key, so that a second process can replace it.
     is_shared_key: bool,
+    /// Whether a quorum has granted the lease to this process at any time, so that it may have answered callers.
+    has_held_lease: bool,
     /// On the holder's clock.
     sent_ms: u64,
 }

@@ -1,6 +1,9 @@
-//! A settlement node's record of the leases that it has granted. It has at most one entry for each connected peer.
+//! A settlement node's record of the leases that it has granted. It has at most one lease for each connected peer.
 
-use std::{collections::HashMap, time::Instant};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Instant,
+};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::wire::Envelope;
@@ -8,11 +11,19 @@ use vireo_transport::TransportEvent;
 
 use super::{LEASE_DURATION, LeaseRequest, LeaseResponse};
 
+/// Past this many tokens, the holders of the oldest are forgotten.
+const MAX_HISTORY_COUNT: usize = 1 << 16;
+const MAX_HISTORY_LENGTH: usize = 32;
+
 #[derive(Default)]
 pub struct LeaseTable {
     /// The connection that acquired each token, the id of its holder, and the expiry of its lease.
     holders: HashMap<Digest, (PublicKey, u64, Instant)>,
     tokens: HashMap<PublicKey, Digest>,
+    /// The ids of the processes that have held each token's lease at a quorum, oldest first.
+    histories: HashMap<Digest, VecDeque<u64>>,
+    /// The keys of `histories`, oldest first.
+    history_tokens: VecDeque<Digest>,
 }
 
 impl LeaseTable {
@@ -20,7 +31,8 @@ impl LeaseTable {
     pub fn handle_event(&mut self, event: &TransportEvent) -> Option<Envelope> {
         match event {
             TransportEvent::Message(request) => {
-                let LeaseRequest { token, holder_id, is_shared_key, sent_ms } = request.decode().ok()?;
+                let LeaseRequest { token, holder_id, is_shared_key, has_held_lease, sent_ms } =
+                    request.decode().ok()?;
                 // The lease moves to the connection that no second process can close.
                 if let Some(&(peer, id, _)) = self.holders.get(&token)
                     && id == holder_id
@@ -28,13 +40,37 @@ impl LeaseTable {
                 {
                     self.release_lease(&peer);
                 }
-                let is_granted = self.grant_lease(Instant::now(), request.peer, holder_id, token);
+                let is_granted = !self.is_replaced(&token, holder_id)
+                    && self.grant_lease(Instant::now(), request.peer, holder_id, token);
+                if is_granted && has_held_lease {
+                    self.record_holder(token, holder_id);
+                }
                 return Some(Envelope::new(request.peer, &LeaseResponse { is_granted, sent_ms }));
             }
             TransportEvent::Disconnected(peer) => self.release_lease(peer),
             TransportEvent::Connected(_) => {}
         }
         None
+    }
+
+    fn is_replaced(&self, token: &Digest, holder_id: u64) -> bool {
+        self.histories.get(token).is_some_and(|ids| ids.iter().rev().skip(1).any(|id| *id == holder_id))
+    }
+
+    fn record_holder(&mut self, token: Digest, holder_id: u64) {
+        let ids = self.histories.entry(token).or_default();
+        if ids.is_empty() {
+            self.history_tokens.push_back(token);
+        }
+        if ids.back() != Some(&holder_id) {
+            ids.push_back(holder_id);
+        }
+        if ids.len() > MAX_HISTORY_LENGTH {
+            ids.pop_front();
+        }
+        if self.history_tokens.len() > MAX_HISTORY_COUNT {
+            self.history_tokens.pop_front().map(|oldest| self.histories.remove(&oldest));
+        }
     }
 
     fn grant_lease(&mut self, now: Instant, peer: PublicKey, holder_id: u64, token: Digest) -> bool {
@@ -65,6 +101,23 @@ impl LeaseTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn return_no_lease_to_a_process_whose_replacement_has_stopped() {
+        let mut table = LeaseTable::default();
+        let mut hold_lease = |holder: u8, has_held_lease| {
+            let (peer, token, holder_id) = (PublicKey([holder; 32]), Digest([7; 32]), holder.into());
+            let request = LeaseRequest { token, holder_id, is_shared_key: false, has_held_lease, sent_ms: 0 };
+            let response = table.handle_event(&TransportEvent::Message(Envelope::new(peer, &request)));
+            table.handle_event(&TransportEvent::Disconnected(peer));
+            response.unwrap().decode::<LeaseResponse>().unwrap().is_granted
+        };
+
+        assert!(hold_lease(1, true) && hold_lease(2, false) && hold_lease(1, true));
+        assert!(hold_lease(2, true));
+        assert!(!hold_lease(1, true));
+        assert!(hold_lease(2, true) && hold_lease(3, false));
+    }
 
     #[test]
     fn pass_a_lease_on_only_after_a_disconnect_or_its_expiry() {

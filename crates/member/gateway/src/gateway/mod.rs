@@ -9,7 +9,10 @@ use std::{path::Path, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
-use vireo_market::{Market, PriceContent, messages::ToMember};
+use vireo_market::{
+    Market, PriceContent,
+    messages::{ToMember, ToVenue},
+};
 use vireo_protocol::wire::{Channel, Envelope};
 use vireo_runtime::{Core, Effects, Input, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
@@ -381,6 +384,10 @@ impl Core for GatewayCore {
             self.watcher.get_next_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
+    }
+
+    fn is_answer(envelope: &Envelope) -> bool {
+        matches!(envelope.decode(), Ok(ToVenue::Responses(_) | ToVenue::Price(_)))
     }
 
     fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
