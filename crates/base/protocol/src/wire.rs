@@ -39,6 +39,7 @@ pub enum Channel {
     DropCopyRequest = 27,
     DropCopyResponse = 28,
     BatchBody = 29,
+    Register = 30,
 }
 
 /// A type that travels on exactly one channel.

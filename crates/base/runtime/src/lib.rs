@@ -17,6 +17,7 @@ mod logging;
 mod machine;
 mod monitor;
 mod process;
+mod register;
 pub mod simulation;
 mod status;
 mod sync_throttle;
@@ -41,6 +42,10 @@ pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};
 pub use machine::*;
 pub use monitor::{MetricsSource, Monitor, Probe};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
+pub use register::{
+    REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterStore, RegisterValue, Registers,
+    get_max_register_bytes,
+};
 pub use status::{Status, StatusRequest};
 pub use sync_throttle::{SyncThrottle, install_sync_throttle, reserve_sync_delay};
 pub use workers::{Workers, lower_thread_priority};

@@ -163,6 +163,16 @@ impl Accounts {
         Ok(indexes)
     }
 
+    /// Returns the controls of every hosted or unhosted account that are not the default.
+    pub fn list_controls(&self) -> BTreeMap<PublicKey, Controls> {
+        let hosted = self.accounts.iter().map(|account| (account.keys.get_account(), &account.controls));
+        let controls = hosted.chain(self.unhosted_controls.iter().map(|(key, controls)| (*key, controls)));
+        controls
+            .filter(|(_, controls)| **controls != Controls::default())
+            .map(|(key, controls)| (key, controls.clone()))
+            .collect()
+    }
+
     pub fn restore_controls(&mut self, key: PublicKey, controls: Controls) {
         match self.find_account(&key) {
             Some(index) => self.accounts[index].controls = controls,

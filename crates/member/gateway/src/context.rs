@@ -20,6 +20,7 @@ use crate::{
     ledger_clients::LedgerClients,
     orders::{AttemptId, SignedAttempt},
     payments::PaymentIndex,
+    replicas::Replicas,
     replies::Replies,
     storage::{CheckpointProgress, LogWriter},
     venue_lists::{VenueLists, VenuesFile},
@@ -49,6 +50,7 @@ pub(crate) enum SyncAction {
     ConfirmAttempt(AttemptId),
     /// The order digest and the dealer of a request that has missed its auction.
     ConfirmClosure(Digest, AccountIndex),
+    SendControls,
 }
 
 pub(crate) enum Completed {
@@ -99,6 +101,7 @@ pub(crate) struct Context {
     pub payments: PaymentIndex,
     pub failures: FailureLog,
     pub answers: AnswerLog,
+    pub replicas: Replicas,
     pub log: LogWriter,
     pub events: EventBuffer,
     pub metrics: crate::metrics::Metrics,

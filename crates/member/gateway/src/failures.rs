@@ -65,20 +65,20 @@ impl BorshDeserialize for FailureLog {
     }
 }
 
+/// The tag derives from the end of the order's lease, so it also rises across disks that share no failure.
+pub(crate) fn create_failed_order(
+    stored: &StoredOrder,
+    nullifier: Nullifier,
+    failure: Failure,
+) -> FailedOrder {
+    let tag = stored.lifetime.lease_end_ms * TAGS_PER_MS;
+    FailedOrder { order_id: stored.order.order_id.clone(), nullifier, failure, tag }
+}
+
 impl FailureLog {
-    /// The tag derives from the end of the order's lease. An older disk on which the order has failed holds the same
-    /// lease, so when it finishes the order again, the tag is not after the one that a reader has already passed.
-    pub fn push_failure(
-        &mut self,
-        stored: StoredOrder,
-        nullifier: Nullifier,
-        failure: Failure,
-    ) -> FailedOrder {
-        let tag = stored.lifetime.lease_end_ms * TAGS_PER_MS;
-        self.push_order(
-            stored.client,
-            FailedOrder { order_id: stored.order.order_id, nullifier, failure, tag },
-        )
+    /// Unlike [`Self::get_last_tag`], it covers unsynced and evicted entries. It is 0 without any.
+    pub fn get_highest_tag(&self, client: &PublicKey) -> u64 {
+        self.last_tags.get(client).copied().unwrap_or(0)
     }
 
     /// Appends `order`, and returns it with its tag raised above the client's earlier ones.

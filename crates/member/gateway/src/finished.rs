@@ -9,14 +9,16 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
-use vireo_protocol::Nullifier;
+use vireo_protocol::{Nullifier, wire::encode};
 
 use self::shared_queue::{IndexedQueue, Key, SharedQueue};
 use crate::api::Failure;
 
-/// Past this count the oldest entry is dropped. Its id can then be used again if it had no trade, and otherwise
-/// keeps only its sequences, in [`OldTrades`].
+/// Past this count the oldest entry keeps only its sequences or its failure, in [`OldTrades`].
 const MAX_FINISHED_ENTRIES: usize = 1 << 20;
+/// No stream reaches this sequence. From it on, the first number of an [`OldTrades`] entry encodes a [`Failure`], and
+/// the second is the fingerprint.
+const FIRST_FAILURE_CODE: u64 = u64::MAX - u8::MAX as u64;
 
 /// A short hash of a call's arguments, which tells a repeated call from a reused id.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,13 +65,36 @@ pub(crate) struct Finished {
     pub outcome: Outcome,
 }
 
+impl Finished {
+    fn pack_outcome(self) -> (u64, u64) {
+        match self.outcome {
+            Outcome::Recorded { first_sequence, final_sequence } => (first_sequence, final_sequence),
+            Outcome::Failed(failure) => (
+                FIRST_FAILURE_CODE + u64::from(encode(&failure)[0]),
+                self.fingerprint.map_or(0, |fingerprint| fingerprint.0.get()),
+            ),
+        }
+    }
+
+    fn unpack_outcome((first_sequence, final_sequence): (u64, u64)) -> Self {
+        let code = first_sequence.checked_sub(FIRST_FAILURE_CODE);
+        match code.and_then(|code| borsh::from_slice(&[code as u8]).ok()) {
+            Some(failure) => Self {
+                fingerprint: NonZeroU64::new(final_sequence).map(Fingerprint),
+                outcome: Outcome::Failed(failure),
+            },
+            None => Self { fingerprint: None, outcome: Outcome::Recorded { first_sequence, final_sequence } },
+        }
+    }
+}
+
 /// The text is the id of an order that traded, which the ledger holds only as a hash.
 type Entry = (Finished, Option<Box<str>>);
 
 /// Oldest first.
 pub(crate) type FinishedEntries = SharedQueue<Entry>;
 
-/// The sequences of each dropped entry that has any, at 32 bytes of a checkpoint each. They are kept for as long as
+/// The outcome of each dropped entry, at 32 bytes of a checkpoint each. They are kept for as long as
 /// the ledger keeps the receipts, because it finds no event by its nullifier.
 pub(crate) type OldTrades = SharedQueue<(u64, u64)>;
 
@@ -101,13 +126,8 @@ impl FinishedIndex {
 
     pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
         let key = create_key(nullifier);
-        self.entries.get(&key).map(|(finished, _)| *finished).or_else(|| {
-            let &(first_sequence, final_sequence) = self.old_trades.get(&key)?;
-            Some(Finished {
-                fingerprint: None,
-                outcome: Outcome::Recorded { first_sequence, final_sequence },
-            })
-        })
+        (self.entries.get(&key).map(|(finished, _)| *finished))
+            .or_else(|| self.old_trades.get(&key).copied().map(Finished::unpack_outcome))
     }
 
     pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<&str> {
@@ -132,9 +152,7 @@ impl FinishedIndex {
         while self.entries.count_entries() >= self.max_entry_count
             && let Some((oldest_key, (oldest, _))) = self.entries.pop_front()
         {
-            if let Some(sequences) = oldest.outcome.get_sequences() {
-                self.old_trades.push_back(oldest_key, sequences);
-            }
+            self.old_trades.push_back(oldest_key, oldest.pack_outcome());
         }
         self.entries.push_back(key, (finished, order_id));
     }

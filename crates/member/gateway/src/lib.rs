@@ -22,6 +22,7 @@ mod orders;
 mod payments;
 mod reads;
 mod refusals;
+mod replicas;
 mod replies;
 mod rotation;
 mod shares;

@@ -24,10 +24,11 @@ use crate::{
     context::Context,
     dealers::{AnswerLog, AnswerRecord},
     distributions::Entitlements,
-    failures::FailureLog,
+    failures::{FailureLog, create_failed_order},
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{AttemptInputs, Lifetime, Orders},
     payments::PaymentIndex,
+    replicas::{FinalFailure, ReplicaProgress},
     trades::PendingTrades,
     watcher::{Claim, NoticeLookup, Watcher},
 };
@@ -70,6 +71,9 @@ pub(crate) enum LogRecord {
         deadline_ms: u64,
     },
     Answer(AnswerRecord),
+    FailureReplicated(FinalFailure),
+    /// It is repeated in each generation, since no checkpoint holds it.
+    Replicated(ReplicaProgress),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -236,7 +240,9 @@ pub(crate) fn recover_state(
                 if let Some((_, stored)) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
                 {
-                    context.failures.push_failure(stored, nullifier, failure);
+                    context
+                        .failures
+                        .push_order(stored.client, create_failed_order(&stored, nullifier, failure));
                     context.failures.confirm_failure();
                 }
                 context.finished.insert(&nullifier, finished);
@@ -250,6 +256,14 @@ pub(crate) fn recover_state(
             }
             LogRecord::Answer(record) => context.answers.apply_record(record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
+            LogRecord::FailureReplicated(failure) => {
+                orders.apply_final_failure(context, failure);
+                context.failures.confirm_failure();
+            }
+            LogRecord::Replicated(progress) => {
+                context.log.replica_progress = progress.clone();
+                context.replicas.restore_progress(progress);
+            }
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),

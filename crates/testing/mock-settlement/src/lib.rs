@@ -103,6 +103,7 @@ impl MemoryCommittee {
             waiting_reads: Vec::new(),
             next_block_ms: 0,
             signing_key: None,
+            registers: Default::default(),
         }
     }
 
@@ -139,6 +140,8 @@ pub struct MemoryNode {
     waiting_reads: Vec<(PublicKey, ReadRequest, u64)>,
     next_block_ms: u64,
     signing_key: Option<SigningKey>,
+    /// A restart loses them.
+    registers: vireo_runtime::Registers,
 }
 
 impl MemoryNode {
@@ -184,7 +187,7 @@ impl Core for MemoryNode {
                     LedgerResponse::from_changes(&self.committee.get_configuration(), change_count);
                 effects.outbox.send(envelope.peer, &response);
             }
-            Err(_) => {}
+            Err(_) => effects.outbox.envelopes.extend(self.registers.handle_request(&envelope)),
         }
     }
 

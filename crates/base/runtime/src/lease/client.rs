@@ -104,7 +104,7 @@ impl Lease {
         }
     }
 
-    /// Without the lease, drops each message to a venue, and each submission once the core's `ledger_height` has
+    /// Without the lease, drops each message to a venue or a register, and each submission once the core's `ledger_height` has
     /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
     /// of a process that crashed when it lost the lease, for which a replacement waits.
     ///
@@ -122,6 +122,7 @@ impl Lease {
         let is_reserved = self.state.borrow().reserved_until > Some(Instant::now());
         envelopes.retain(|envelope| match envelope.channel {
             Channel::ToVenue => is_reserved && is_answer(envelope),
+            Channel::Register => false,
             Channel::LedgerRequest | Channel::AnonymousLedgerRequest if ledger_height > self.held_height => {
                 !matches!(borsh::from_slice(&envelope.payload), Ok(LedgerRequest::Submit(_)))
             }

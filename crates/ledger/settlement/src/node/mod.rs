@@ -125,6 +125,7 @@ struct Node<'a> {
     addresses: Addresses,
     auditor_keys: Vec<PublicKey>,
     changes_file: PathBuf,
+    register_directory: PathBuf,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -184,6 +185,7 @@ impl<'a> Node<'a> {
             addresses,
             auditor_keys: [&config.auditor_keys[..], &config.archiver_keys].concat(),
             changes_file: config.get_changes_file(),
+            register_directory: directory.join("registers"),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -219,6 +221,7 @@ impl<'a> Node<'a> {
         )?;
         let mut known_keys = list_known_keys(&self.configuration, &self.addresses);
         known_keys.extend(&self.auditor_keys);
+        let registers = vireo_runtime::RegisterStore::open(self.register_directory, known_keys.clone())?;
         let (endpoint, transport_events) = replica_runtime
             .spawn(Endpoint::start(EndpointConfig {
                 listen_address: Some(self.listen_address),
@@ -289,6 +292,7 @@ impl<'a> Node<'a> {
             ingress: Ingress::start(&threads, shared.clone(), network_inputs.clone())?,
             reads,
             history: history.clone(),
+            registers,
             snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,
             vote_reports,

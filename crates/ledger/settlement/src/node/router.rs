@@ -10,7 +10,7 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
-use vireo_runtime::{LeaseTable, Status, StatusRequest};
+use vireo_runtime::{LeaseTable, RegisterStore, Status, StatusRequest};
 use vireo_transport::TransportEvent;
 
 use super::{
@@ -27,6 +27,7 @@ pub(super) struct Router {
     pub ingress: Ingress,
     pub reads: ReadServices,
     pub history: HistoryService,
+    pub registers: Arc<RegisterStore>,
     pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
@@ -70,6 +71,10 @@ impl Router {
                 let status =
                     Status { is_ready: shared.is_ready(), height: Some(shared.get_certified_height()) };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
+            }
+            (Channel::Register, _) => {
+                let has_sponsor = shared.access.is_known(shared, &envelope.peer);
+                self.registers.handle_request(&shared.endpoint, envelope, has_sponsor)
             }
             (Channel::History, _) => self.history.handle_message(
                 envelope,

@@ -272,7 +272,7 @@ pub enum Call {
 impl_redacted_debug!(Call);
 
 /// A value of a member that each call replaces as a whole, so that the order of the calls matters.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Setting {
     Limits,
     KillSwitch,

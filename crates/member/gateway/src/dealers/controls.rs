@@ -7,10 +7,9 @@ use crate::{
     accounts::AccountIndex,
     api::{
         ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS, QuoteState,
-        Reply,
+        Setting,
     },
-    context::{CallResult, Caller, Context, SyncAction, create_argument_error},
-    storage::LogRecord,
+    context::{CallResult, Caller, Context, create_argument_error},
 };
 
 pub(super) fn check_lifetime(market: &Market, field: &str, lifetime_ms: Option<u64>) -> Result<(), ApiError> {
@@ -77,21 +76,20 @@ pub(super) fn find_broken_limit(
 
 /// Replies once every change so far is synced, so that no caller sees controls that a crash could undo.
 pub(crate) fn get_controls(context: &mut Context, caller: Caller, account: AccountIndex) -> CallResult {
-    let reply = Reply::Controls(context.accounts[account].controls.clone());
-    context.log.run_after_sync(SyncAction::Reply(caller, reply));
+    context.report_controls(caller, account);
     Ok(None)
 }
 
 fn update_controls(
     context: &mut Context,
     caller: Caller,
-    index: AccountIndex,
+    account: AccountIndex,
+    setting: Setting,
     update: impl FnOnce(&mut Controls),
 ) -> CallResult {
-    let account = &mut context.accounts[index];
-    update(&mut account.controls);
-    context.log.append_change(LogRecord::ControlsSet(account.keys.get_account(), account.controls.clone()));
-    get_controls(context, caller, index)
+    update(&mut context.accounts[account].controls);
+    context.save_controls(account, setting);
+    get_controls(context, caller, account)
 }
 
 pub(crate) fn set_limits(
@@ -101,7 +99,7 @@ pub(crate) fn set_limits(
     limits: DealerLimits,
 ) -> CallResult {
     validate_limits(&context.market, &limits)?;
-    update_controls(context, caller, account, |controls| controls.limits = limits)
+    update_controls(context, caller, account, Setting::Limits, |controls| controls.limits = limits)
 }
 
 impl Dealers {
@@ -130,7 +128,6 @@ impl Dealers {
         }
     }
 
-    /// Turning the switch on also declines each open request for which no quote is funded yet.
     pub fn set_kill_switch(
         &mut self,
         context: &mut Context,
@@ -139,19 +136,26 @@ impl Dealers {
         is_on: bool,
     ) -> CallResult {
         if is_on && !context.accounts[dealer].controls.is_kill_switch_on {
-            // No quote may leave after the reply.
-            context.venues.flush_responses();
-            for (_, digest) in self.expiries.clone() {
-                let answer = self.find_answer(&digest, dealer);
-                if let Some(answer) =
-                    answer.filter(|answer| matches!(answer.state, None | Some(QuoteState::Waiting)))
-                {
-                    answer.is_wait_reported = true;
-                    self.release_notes(context, &digest, dealer);
-                    self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
-                }
+            self.decline_open_requests(context, dealer);
+        }
+        update_controls(context, caller, dealer, Setting::KillSwitch, |controls| {
+            controls.is_kill_switch_on = is_on
+        })
+    }
+
+    /// Declines each open request for which no quote is funded yet, since the kill switch has been turned on.
+    pub fn decline_open_requests(&mut self, context: &mut Context, dealer: AccountIndex) {
+        // No quote may leave after the reply.
+        context.venues.flush_responses();
+        for (_, digest) in self.expiries.clone() {
+            let answer = self.find_answer(&digest, dealer);
+            if let Some(answer) =
+                answer.filter(|answer| matches!(answer.state, None | Some(QuoteState::Waiting)))
+            {
+                answer.is_wait_reported = true;
+                self.release_notes(context, &digest, dealer);
+                self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
             }
         }
-        update_controls(context, caller, dealer, |controls| controls.is_kill_switch_on = is_on)
     }
 }

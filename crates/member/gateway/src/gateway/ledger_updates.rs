@@ -42,6 +42,7 @@ impl GatewayCore {
     pub(super) fn can_apply_ledger_updates(&self) -> bool {
         !self.ledger_updates.is_empty()
             && !self.is_waiting_for_roll()
+            && self.context.replicas.is_restored()
             && !self.context.log.is_encoding_checkpoint()
     }
 

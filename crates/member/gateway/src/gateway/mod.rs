@@ -31,6 +31,7 @@ use crate::{
     orders::Orders,
     payments::Payments,
     reads::Reads,
+    replicas::Replicas,
     storage::{LogWriter, flush_log, recover_state},
     venue_lists::{VenueLists, finish_saving},
     venues::Venues,
@@ -71,6 +72,11 @@ impl GatewayCore {
             payments: Default::default(),
             failures: Default::default(),
             answers: Default::default(),
+            replicas: Replicas::new(
+                node.secret.derive_secret("vireo/replicas", node.configuration.get_network_id()),
+                ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/replicas", &()).expose_bytes())
+                    .random(),
+            ),
             log: LogWriter::new(*node.configuration.get_network_id()),
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
@@ -157,6 +163,9 @@ impl GatewayCore {
                 }
                 return self.queue_ledger_updates(updates);
             }
+            Channel::Register => envelope.decode().map(|response| {
+                self.context.replicas.client.handle_response(self.context.now_ms, &envelope.peer, response)
+            }),
             Channel::ToMember => self.handle_venue_message(envelope),
             Channel::IssuerResponse => (envelope.decode()).map(|response| match response {
                 IssuerResponse { result: Ok(IssuerReply::Announcements(page)), .. } => self
@@ -246,6 +255,7 @@ impl GatewayCore {
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
                 SyncAction::ConfirmClosure(digest, dealer) => dealers.confirm_closure(&digest, dealer),
+                SyncAction::SendControls => context.send_controls(),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
@@ -311,11 +321,27 @@ impl GatewayCore {
         }
     }
 
+    fn advance_replicas(&mut self) {
+        let Self { context, orders, dealers, .. } = self;
+        context.replicate_failures(|context, failure| orders.report_final_failure(context, failure));
+        for account in context.replicate_controls() {
+            if context.accounts[account].controls.is_kill_switch_on {
+                orders.cancel_orders(context, account);
+                dealers.decline_open_requests(context, account);
+            }
+            orders.handle_limits_change(context, account);
+            dealers.handle_limits_change(context, account);
+        }
+        let Context { now_ms, replicas, configuration, effects, .. } = context;
+        replicas.client.send_requests(*now_ms, configuration, &mut effects.outbox);
+    }
+
     fn advance_components(&mut self) {
         if self.can_read_ledger() {
             let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
             self.queue_ledger_updates(updates);
         }
+        self.advance_replicas();
         self.apply_ledger_updates();
         if let Some(clock) = self.ledger_clock.as_ref().filter(|_| self.is_ready())
             && let Some(header) = self.context.ledger.get_header()
@@ -357,6 +383,7 @@ impl Core for GatewayCore {
             Input::Connected(_) => {}
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
+                core.context.replicas.client.handle_disconnect(&peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
                     core.context.venues.get_link(node.venue).handle_disconnect(now_ms, node.index);
                 }
@@ -375,6 +402,7 @@ impl Core for GatewayCore {
             context.ledger.get_next_deadline_ms().filter(|_| self.can_read_ledger()),
             self.can_apply_ledger_updates().then_some(0),
             context.accounts.get_next_deadline_ms(),
+            context.replicas.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             context.log.get_next_deadline_ms(),
             context.venues.get_next_deadline_ms(),

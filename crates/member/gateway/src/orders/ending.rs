@@ -8,10 +8,12 @@ use super::{
 };
 use crate::{
     accounts::AccountIndex,
-    api::{Failure, OrderState},
+    api::{EventKind, FailedOrder, Failure, OrderState},
     context::{Context, SyncAction},
+    failures::create_failed_order,
     finished::{Finished, Outcome},
     identity::compute_fingerprint,
+    replicas::FinalFailure,
     storage::LogRecord,
 };
 
@@ -111,15 +113,48 @@ impl Orders {
         }
     }
 
+    /// Starts to replicate the failure of an order that no disk can trade any more.
     pub(super) fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let Some((account, stored)) = self.remove_order(context, &nullifier) else { return };
-        let finished = Finished {
-            fingerprint: Some(compute_fingerprint(&stored.order)),
-            outcome: Outcome::Failed(failure),
-        };
-        context.finished.insert(&nullifier, finished);
-        context.log.append_change(LogRecord::Finished(nullifier, finished));
-        let order = context.failures.push_failure(stored, nullifier, failure);
-        context.log.run_after_sync(SyncAction::ReportFailure(account, order));
+        if matches!(self.orders[&nullifier].phase, Phase::Replicating) {
+            return;
+        }
+        self.set_phase(context, nullifier, Phase::Replicating);
+        let stored = &mut self.orders.get_mut(&nullifier).expect("the order is open").stored;
+        stored.failure = Some(failure);
+        self.failed_orders.remove(&(stored.lifetime.lease_end_ms, nullifier));
+        context.queue_failure(FinalFailure {
+            client: stored.client,
+            order: create_failed_order(stored, nullifier, failure),
+            fingerprint: compute_fingerprint(&stored.order),
+        });
+    }
+
+    /// Makes a failure final that a quorum of settlement nodes has stored, from this disk or another.
+    pub fn report_final_failure(&mut self, context: &mut Context, failure: FinalFailure) {
+        let is_open = self.orders.contains_key(&failure.order.nullifier);
+        let account = context.accounts.find_account(&failure.client);
+        context.log.append_change(LogRecord::FailureReplicated(failure.clone()));
+        let order = self.apply_final_failure(context, failure);
+        match account {
+            Some(account) if context.complete.is_some() => {
+                context.log.run_after_sync(SyncAction::ReportFailure(account, order))
+            }
+            // A reader that starts once the gateway has caught up must find it, and a restart restores it again.
+            _ => {
+                context.failures.confirm_failure();
+                if let Some(account) = account.filter(|_| is_open) {
+                    context.emit_event(account, EventKind::Order(order.into()), None);
+                }
+            }
+        }
+    }
+
+    /// Applies a [`LogRecord::FailureReplicated`], and returns its unconfirmed entry in the log of failures.
+    pub fn apply_final_failure(&mut self, context: &mut Context, failure: FinalFailure) -> FailedOrder {
+        let FinalFailure { client, order, fingerprint } = failure;
+        self.remove_order(context, &order.nullifier);
+        let finished = Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(order.failure) };
+        context.finished.insert(&order.nullifier, finished);
+        context.failures.push_order(client, order)
     }
 }

@@ -72,6 +72,8 @@ enum Phase {
     Unmatched(Failure, u64),
     /// Waits for the end of its lease.
     Failed,
+    /// Waits for a quorum of settlement nodes to store its failure.
+    Replicating,
 }
 
 struct OpenOrder {
@@ -118,6 +120,7 @@ impl OpenOrder {
             | Phase::Signing(_)
             | Phase::Unmatched(..)
             | Phase::Failed
+            | Phase::Replicating
             | Phase::Restored => None,
         }
     }

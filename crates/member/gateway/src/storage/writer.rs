@@ -5,7 +5,10 @@ use vireo_protocol::{NetworkId, wire::encode};
 use vireo_runtime::{Effects, Priority};
 
 use super::{Checkpoint, CheckpointHistory, EntryHeader, EntryKind, LOG_VERSION, LogRecord};
-use crate::context::{Completed, Completion, SyncAction};
+use crate::{
+    context::{Completed, Completion, SyncAction},
+    replicas::ReplicaProgress,
+};
 
 /// The least mean time between two entries of changes. A sync costs as much CPU as the rest of an order, and the attempts of
 /// one entry also share their signing job and their messages.
@@ -43,6 +46,8 @@ pub(crate) struct LogWriter {
     /// The encoding of the latest checkpoint. The next one reuses its memory.
     checkpoint: Vec<u8>,
     stage: CheckpointStage,
+    /// That of the latest entry with one. It is repeated before the earlier generations are pruned.
+    pub(super) replica_progress: ReplicaProgress,
 }
 
 impl LogWriter {
@@ -57,6 +62,7 @@ impl LogWriter {
             change_count: 0,
             checkpoint: Vec::new(),
             stage: CheckpointStage::Idle,
+            replica_progress: ReplicaProgress::default(),
         }
     }
 
@@ -104,7 +110,11 @@ impl LogWriter {
         let burst_start_ms = now_ms.saturating_sub((BURST_ENTRY_COUNT - 1) * MIN_ENTRY_INTERVAL_MS);
         self.next_entry_ms = self.next_entry_ms.max(burst_start_ms) + MIN_ENTRY_INTERVAL_MS;
         let entry = encode(&(self.create_header(EntryKind::Changes), &self.changes));
-        self.changes.clear();
+        for change in self.changes.drain(..) {
+            if let LogRecord::Replicated(progress) = change {
+                self.replica_progress = progress;
+            }
+        }
         let on_synced = std::mem::take(&mut self.is_sync_requested)
             .then(|| Completion(Completed::Synced(std::mem::take(&mut self.actions))));
         effects.append_entry(entry, self.generation, on_synced);
@@ -145,6 +155,11 @@ impl LogWriter {
     fn write_part(&self, offset: usize, effects: &mut Effects<Completion>) -> CheckpointStage {
         let end = self.checkpoint.len().min(offset + CHECKPOINT_PART_BYTES);
         let is_last = end == self.checkpoint.len();
+        if is_last {
+            let changes = vec![LogRecord::Replicated(self.replica_progress.clone())];
+            let entry = encode(&(self.create_header(EntryKind::Changes), changes));
+            effects.append_entry(entry, self.generation, None);
+        }
         let kind = if is_last { EntryKind::LastCheckpointPart } else { EntryKind::CheckpointPart };
         let entry = [&encode(&self.create_header(kind)), &self.checkpoint[offset..end]].concat();
         let on_synced = Completion(Completed::Checkpoint(CheckpointProgress::PartSynced));

@@ -217,8 +217,8 @@ fn trade_no_copy_of_an_order_that_was_submitted_as_cancelled() {
     assert_eq!(fixture.wait_for_failure("a"), Failure::Cancelled);
     fixture.simulation.restore_disk(gateway, copy);
     fixture.simulation.restart_node(gateway);
-    fixture.events.clear();
-    fixture.submit_order(&order).unwrap();
-    fixture.wait_for_failure("a");
+    let state = fixture.submit_order(&order).unwrap().status.state;
+    fixture.run_for(30_000);
+    assert_eq!(state, OrderState::Failed { failure: Failure::Cancelled, is_final: true });
     assert_eq!((fixture.auctions.len(), fixture.count_trades()), (0, 0));
 }

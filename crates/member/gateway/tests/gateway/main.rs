@@ -12,6 +12,7 @@ mod faults;
 mod fixture;
 mod hosted_members;
 mod late_quotes;
+mod lost_disks;
 mod migration;
 mod missing_notes;
 mod modified_gateway;

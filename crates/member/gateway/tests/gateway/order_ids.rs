@@ -53,6 +53,12 @@ fn prefer_the_terms_on_the_ledger_to_those_on_an_old_disk() {
         let copy = fixture.simulation.copy_disk(gateway);
         fixture.wait_for_failure("a");
         fixture.simulation.wipe_node(gateway);
+        // The nodes lose or withhold their copies of the failure, so that the id is free again.
+        let [first_node, other_nodes @ ..] = fixture.network.configuration.settlement_nodes;
+        other_nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            *sender != first_node || envelope.channel != vireo_protocol::wire::Channel::Register
+        });
         fixture.simulation.restart_node(gateway);
         (fixture.prices, fixture.events) = (prices, Vec::new());
         let order = create_order("a", MILLION, Mode::Proven);
@@ -112,7 +118,7 @@ fn list_each_failure_once_for_a_reader_that_resumes_after_a_restore() {
     submit_orders(&mut fixture, &["new"]);
     fixture.wait_for_failure("new");
 
-    for (tag, expected_ids) in [(tags[3], &["new"][..]), (tags[1], &["open-1", "new"])] {
+    for (tag, expected_ids) in [(tags[3], &["new"][..]), (tags[1], &["open-1", "lost", "new"])] {
         let orders = list_failures(&mut fixture, Some(tag));
         assert_eq!(orders.iter().map(|order| &order.order_id).collect::<Vec<_>>(), expected_ids);
     }

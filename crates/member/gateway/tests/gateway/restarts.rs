@@ -96,7 +96,7 @@ fn trade_no_finally_failed_order_from_a_disk_that_renewed_its_lease_after_a_rest
         fixture.set_venues_paused(false);
         fixture.events.clear();
 
-        assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Expired, 0));
+        assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (expected, 0));
     }
 }
 

@@ -31,6 +31,8 @@ use crate::{
 const RETRY_DELAY_MS: u64 = 100;
 /// A kill switch stays on for this long, so that no delayed copy of the call that turned it on follows its end.
 const MIN_KILL_SWITCH_MS: u64 = 200;
+/// How long a gateway waits for the settlement nodes before it confirms a change of controls.
+const CONTROLS_TIMEOUT_MS: u64 = 2_000;
 
 pub struct Application {
     workload: Rc<Workload>,
@@ -244,7 +246,17 @@ impl Application {
                 self.recorder.append_log(format_args!("{member}: the kill switch has is_on {is_on}"));
                 if *is_on {
                     self.recorder.increment_counter(Counter::KillSwitches);
-                    self.oracle.borrow_mut().exposure.stopped_members.insert(member.to_string());
+                    // A gateway replies without a quorum only after its timeout.
+                    let is_replicated = self.workload.kill_switches.iter().any(|switch| {
+                        let sent_ms = self.start_ms + switch.period_ms.start;
+                        switch.member == member.as_str()
+                            && self.recorder.get_time_ms() < sent_ms + CONTROLS_TIMEOUT_MS
+                    });
+                    self.oracle
+                        .borrow_mut()
+                        .exposure
+                        .stopped_members
+                        .insert(member.to_string(), is_replicated);
                     self.end_kill_switches(|other| other == member.as_str());
                 }
             }

@@ -21,8 +21,8 @@ const ESTIMATE_TOLERANCE_MS: u64 = 2_000;
 #[derive(Default)]
 pub struct Exposure {
     pub cancelled_orders: BTreeSet<String>,
-    /// The members whose kill switches are on.
-    pub stopped_members: BTreeSet<String>,
+    /// The members whose kill switches are on, each with whether a quorum of settlement nodes is known to have it.
+    pub stopped_members: BTreeMap<String, bool>,
     /// By order id.
     deadlines_ms: BTreeMap<String, u64>,
     /// The quotes that cannot trade, by order digest and dealer.
@@ -32,14 +32,19 @@ pub struct Exposure {
 }
 
 impl Oracle {
+    fn is_stopped(&self, member: &str) -> bool {
+        (self.exposure.stopped_members.get(member))
+            .is_some_and(|is_replicated| *is_replicated || !self.has_lost_disk(member))
+    }
+
     /// Checks an attempt that a correct gateway sends for the first time.
     pub(super) fn check_new_attempt(&self, order_id: &str) -> CheckResult {
         let Some(planned) = self.workload.orders.get(order_id) else { return Ok(()) };
-        let is_stopped = self.exposure.cancelled_orders.contains(order_id)
-            || self.exposure.stopped_members.contains(planned.client);
+        let is_cancelled =
+            self.exposure.cancelled_orders.contains(order_id) && !self.has_lost_disk(planned.client);
         require!(
             P12,
-            !is_stopped || self.has_lost_disk(planned.client),
+            !is_cancelled && !self.is_stopped(planned.client),
             "{order_id} has a new attempt after its cancellation or under the kill switch"
         );
         Ok(())
@@ -48,8 +53,7 @@ impl Oracle {
     /// Checks a quote that a gateway sends for the first time.
     pub(super) fn check_new_quote(&mut self, order_digest: Digest, dealer: &str) -> CheckResult {
         self.exposure.signed_quotes.insert((order_digest, dealer.to_owned()));
-        let is_stopped = self.exposure.stopped_members.contains(dealer);
-        require!(P12, !is_stopped || self.has_lost_disk(dealer), "{dealer} quotes under its kill switch");
+        require!(P12, !self.is_stopped(dealer), "{dealer} quotes under its kill switch");
         Ok(())
     }
 

@@ -173,9 +173,15 @@ impl Oracle {
             require!(P8, is_found, "the scanner finds nothing in an order to a decision node");
             self.recorder.increment_counter(Counter::PlaintextAtVenues);
         }
+        if let Ok(vireo_runtime::RegisterRequest::Put(value)) = envelope.decode()
+            && DIRECTORY.configuration.settlement_nodes.contains(&envelope.peer)
+        {
+            let byte_count = value.ciphertext.len();
+            require!(P8, byte_count.is_power_of_two(), "a register of {byte_count} bytes is not padded");
+        }
         match envelope.channel {
             // Settlement nodes learn nothing except through these, so the scan covers what they store and relay.
-            Channel::LedgerRequest => {
+            Channel::LedgerRequest | Channel::Register => {
                 let offset = self.scanner.find_plaintext(&envelope.payload);
                 require!(
                     P8,

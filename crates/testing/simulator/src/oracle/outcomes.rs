@@ -18,16 +18,7 @@ impl Oracle {
         let OrderStatus { order_id, state, .. } = status;
         let planned = &self.workload.orders[order_id];
         if let Some(first_state) = self.outcomes.get(order_id) {
-            // The reason of a failure is only on the gateway's disk.
-            let has_lost_reason = self.has_lost_disk(planned.client)
-                && [first_state, state]
-                    .iter()
-                    .all(|state| matches!(state, OrderState::Failed { is_final: true, .. }));
-            require!(
-                P13,
-                first_state == state || has_lost_reason,
-                "{order_id} ended as {first_state:?} and as {state:?}"
-            );
+            require!(P13, first_state == state, "{order_id} ended as {first_state:?} and as {state:?}");
             return Ok(());
         }
         self.outcomes.insert(order_id.clone(), state.clone());

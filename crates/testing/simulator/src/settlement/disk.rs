@@ -33,6 +33,7 @@ pub struct Log {
 #[derive(Default)]
 pub struct Disk {
     pub logs: [Log; LOG_COUNT],
+    pub registers: vireo_runtime::Registers,
 }
 
 impl Disk {
@@ -54,8 +55,9 @@ impl Disk {
         self.logs.iter_mut().map(truncate_log).sum()
     }
 
-    /// Keeps only what was appended before `time_ms`.
+    /// Keeps only what was appended before `time_ms`, and no register.
     pub fn roll_back(&mut self, time_ms: u64) {
+        self.registers = Default::default();
         for log in &mut self.logs {
             log.entries.retain(|(appended_ms, _)| *appended_ms < time_ms);
             log.synced_count = log.entries.len();

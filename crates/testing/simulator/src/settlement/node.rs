@@ -195,6 +195,15 @@ impl SettlementNode {
         let sender = envelope.peer;
         let peer = DIRECTORY.configuration.settlement_nodes.iter().position(|key| *key == sender);
         match envelope.channel {
+            Channel::Register => {
+                // A lying node stores nothing.
+                let response = match self.faulty_behavior {
+                    Some(_) => vireo_runtime::Registers::default().handle_request(envelope),
+                    None => self.committee.borrow_mut().disks[self.index].registers.handle_request(envelope),
+                };
+                outbox.envelopes.extend(response);
+                None
+            }
             Channel::SettlementPeer => match envelope.decode().ok()? {
                 PeerMessage::Replica(message) => Some(Input::Message { peer: peer?, message }),
                 PeerMessage::Submission(encoded) => {

@@ -1,0 +1,206 @@
+//! Opaque, versioned values that every settlement node keeps for each gateway, outside the ledger.
+//!
+//! A gateway writes to a quorum and reads from a quorum, so it finds its latest values after the loss of its own disk.
+//! Only the key that wrote a value can read or replace it.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use vireo_crypto::PublicKey;
+use vireo_protocol::wire::{Channel, Envelope, Message, encode};
+use vireo_transport::Endpoint;
+
+use crate::{FileError, create_private_directory, read_bytes, write_private_file};
+
+/// For each owner.
+pub const REGISTER_COUNT: u16 = 1_025;
+const FILE_VERSION: u32 = 1;
+/// The least that a value counts against a budget.
+const MIN_FILE_BYTES: usize = 4 << 10;
+/// For all owners that the node does not list. One without a sponsor can add to only the first eighth.
+const UNLISTED_BUDGET_BYTES: usize = 1 << 30;
+
+/// Returns the size limit of a value. A request of that size is within the quota of an unknown key.
+pub const fn get_max_register_bytes(index: u16) -> usize {
+    if index == 0 { 512 << 10 } else { 16 << 10 }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct RegisterValue {
+    pub index: u16,
+    /// A value replaces only one with a lower version. An empty register has version 0.
+    pub version: u64,
+    pub ciphertext: Vec<u8>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum RegisterRequest {
+    List { request_id: u64 },
+    Get { index: u16 },
+    Put(RegisterValue),
+}
+
+impl Message for RegisterRequest {
+    const CHANNEL: Channel = Channel::Register;
+}
+
+/// It shows only what is on the node's disk.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum RegisterResponse {
+    /// The index and the version of each register that is not empty.
+    Versions {
+        request_id: u64,
+        versions: Vec<(u16, u64)>,
+    },
+    Value(RegisterValue),
+    Stored {
+        index: u16,
+        version: u64,
+    },
+}
+
+impl Message for RegisterResponse {
+    const CHANNEL: Channel = Channel::Register;
+}
+
+/// By owner and index.
+#[derive(Default)]
+pub struct Registers(HashMap<PublicKey, BTreeMap<u16, RegisterValue>>);
+
+impl Registers {
+    /// Serves a request from memory alone, as a simulated node does.
+    pub fn handle_request(&mut self, envelope: &Envelope) -> Option<Envelope> {
+        let request = envelope.decode().ok()?;
+        if let Some(value) = self.find_newer_value(&envelope.peer, &request) {
+            self.insert_value(envelope.peer, value.clone());
+        }
+        self.create_response(envelope.peer, &request)
+    }
+
+    fn get_value(&self, owner: &PublicKey, index: u16) -> Option<&RegisterValue> {
+        self.0.get(owner)?.get(&index)
+    }
+
+    fn find_newer_value<'a>(
+        &self,
+        owner: &PublicKey,
+        request: &'a RegisterRequest,
+    ) -> Option<&'a RegisterValue> {
+        let RegisterRequest::Put(value) = request else { return None };
+        (value.index < REGISTER_COUNT
+            && value.ciphertext.len() <= get_max_register_bytes(value.index)
+            && value.version > self.get_value(owner, value.index).map_or(0, |stored| stored.version))
+        .then_some(value)
+    }
+
+    fn insert_value(&mut self, owner: PublicKey, value: RegisterValue) {
+        self.0.entry(owner).or_default().insert(value.index, value);
+    }
+
+    fn create_response(&self, owner: PublicKey, request: &RegisterRequest) -> Option<Envelope> {
+        let response = match *request {
+            RegisterRequest::List { request_id } => {
+                let values = self.0.get(&owner).into_iter().flat_map(BTreeMap::values);
+                let versions = values.map(|value| (value.index, value.version)).collect();
+                RegisterResponse::Versions { request_id, versions }
+            }
+            RegisterRequest::Get { index } => RegisterResponse::Value(self.get_value(&owner, index)?.clone()),
+            RegisterRequest::Put(RegisterValue { index, .. }) => {
+                RegisterResponse::Stored { index, version: self.get_value(&owner, index)?.version }
+            }
+        };
+        Some(Envelope::new(owner, &response))
+    }
+}
+
+/// [`Registers`] in one file each.
+pub struct RegisterStore {
+    directory: PathBuf,
+    listed_keys: HashSet<PublicKey>,
+    state: Mutex<StoreState>,
+}
+
+#[derive(Default)]
+struct StoreState {
+    registers: Registers,
+    /// The owners whose files are being written.
+    writers: HashSet<PublicKey>,
+    unlisted_bytes: usize,
+}
+
+fn count_file_bytes(value: &RegisterValue) -> usize {
+    value.ciphertext.len().max(MIN_FILE_BYTES)
+}
+
+fn format_file_name(owner: &PublicKey, value: &RegisterValue) -> String {
+    format!("{owner}-{}", value.index)
+}
+
+impl RegisterStore {
+    /// A damaged file counts as lost, since its gateway writes it again. No budget applies to `listed_keys`.
+    pub fn open(directory: PathBuf, listed_keys: HashSet<PublicKey>) -> Result<Arc<Self>, FileError> {
+        let mut state = StoreState::default();
+        create_private_directory(&directory).map_err(FileError::from_io(&directory))?;
+        for entry in fs::read_dir(&directory).map_err(FileError::from_io(&directory))? {
+            let path = entry.map_err(FileError::from_io(&directory))?.path();
+            let content = read_bytes(&path)?;
+            let body = (content.split_last_chunk())
+                .filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
+            match body.and_then(|(body, _)| borsh::from_slice::<(u32, PublicKey, _)>(body).ok()) {
+                Some((FILE_VERSION, owner, value)) if path.ends_with(format_file_name(&owner, &value)) => {
+                    if !listed_keys.contains(&owner) {
+                        state.unlisted_bytes += count_file_bytes(&value);
+                    }
+                    state.registers.insert_value(owner, value)
+                }
+                _ => tracing::warn!(path = %path.display(), "ignoring a file that holds no register"),
+            }
+        }
+        Ok(Arc::new(Self { directory, listed_keys, state: state.into() }))
+    }
+
+    /// Answers once any new value is on the disk. A value that arrives during its owner's previous write is dropped.
+    pub fn handle_request(self: &Arc<Self>, endpoint: &Endpoint, envelope: &Envelope, has_sponsor: bool) {
+        let (Ok(request), owner) = (envelope.decode(), envelope.peer) else { return };
+        let state = &mut *self.state.lock();
+        let Some(value) = state.registers.find_newer_value(&owner, &request).cloned() else {
+            return state
+                .registers
+                .create_response(owner, &request)
+                .into_iter()
+                .for_each(|response| endpoint.send(response));
+        };
+        let [old_bytes, new_bytes] = [state.registers.get_value(&owner, value.index), Some(&value)]
+            .map(|value| value.filter(|_| !self.listed_keys.contains(&owner)).map_or(0, count_file_bytes));
+        let budget_bytes = UNLISTED_BUDGET_BYTES / if has_sponsor { 1 } else { 8 };
+        let unlisted_bytes = state.unlisted_bytes + new_bytes - old_bytes;
+        if (new_bytes > old_bytes && unlisted_bytes > budget_bytes) || !state.writers.insert(owner) {
+            return;
+        }
+        state.unlisted_bytes = unlisted_bytes;
+        let (store, endpoint) = (self.clone(), endpoint.clone());
+        tokio::task::spawn_blocking(move || {
+            let mut content = encode(&(FILE_VERSION, owner, &value)).to_vec();
+            content.extend(crc32fast::hash(&content).to_le_bytes());
+            let result = write_private_file(store.directory.join(format_file_name(&owner, &value)), &content);
+            let state = &mut *store.state.lock();
+            state.writers.remove(&owner);
+            if let Err(error) = result {
+                state.unlisted_bytes = state.unlisted_bytes + old_bytes - new_bytes;
+                return tracing::error!(%error, "cannot save a gateway's register");
+            }
+            state.registers.insert_value(owner, value);
+            state
+                .registers
+                .create_response(owner, &request)
+                .into_iter()
+                .for_each(|response| endpoint.send(response));
+        });
+    }
+}

@@ -1,0 +1,250 @@
+//! Brings the gateway's registers at every settlement node, and its own copy of them, to their latest versions.
+//!
+//! A value that 11 nodes have stored is at one correct node of any 11 that are read. The cipher authenticates each
+//! value with its index and version, so a lying node can only withhold one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{PublicKey, Secret};
+use vireo_protocol::{
+    Configuration,
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    wire::Outbox,
+};
+use vireo_runtime::{REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue};
+
+use super::CONTROLS_INDEX;
+
+const MIN_RETRY_DELAY_MS: u64 = 100;
+const MAX_RETRY_DELAY_MS: u64 = 1_000;
+/// A value is sent again only after the time that it takes at this rate.
+const MIN_BYTES_PER_MS: usize = 64;
+/// Finds the values that a node has lost without a disconnection.
+const LIST_INTERVAL_MS: u64 = 30_000;
+/// A ciphertext has this size, or a larger power of two.
+const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
+pub(super) const TAG_BYTES: usize = 16;
+/// The low bits of a version are random, so that two processes never write the same one.
+const NONCE_BIT_COUNT: u32 = 20;
+
+#[derive(Default)]
+struct NodeState {
+    key: Option<PublicKey>,
+    /// By index. `None` until the node has listed them.
+    versions: Option<Vec<u64>>,
+    list_count: u64,
+    next_list_ms: u64,
+    due_ms: u64,
+    is_waiting: bool,
+    retry_delay_ms: u64,
+}
+
+pub(crate) struct RegisterClient {
+    secret: Secret,
+    nonce: u64,
+    nodes: [NodeState; SETTLEMENT_NODE_COUNT],
+    values: BTreeMap<u16, RegisterValue>,
+    /// Those of `values`, by index.
+    versions: Vec<u64>,
+    /// The gateway's disk reflects the older pages, so they are fetched only for a node that lacks them.
+    pub(super) min_page_version: u64,
+    fetched_indexes: BTreeSet<u16>,
+    has_read_quorum: bool,
+}
+
+impl RegisterClient {
+    pub(super) fn new(secret: Secret, nonce: u64) -> Self {
+        Self {
+            secret,
+            nonce,
+            nodes: Default::default(),
+            values: BTreeMap::new(),
+            versions: vec![0; REGISTER_COUNT.into()],
+            min_page_version: 0,
+            fetched_indexes: BTreeSet::new(),
+            has_read_quorum: false,
+        }
+    }
+
+    /// Returns whether the client has every value that an earlier process has replicated. The caller must have a
+    /// header, so that the nodes are those of a current configuration.
+    pub(super) fn check_read_quorum(&mut self) -> bool {
+        if !self.has_read_quorum {
+            let is_read = |versions: &&Vec<u64>| self.list_needed_indexes(versions).next().is_none();
+            self.has_read_quorum = self.list_node_versions().filter(is_read).count() >= SETTLEMENT_QUORUM;
+        }
+        self.has_read_quorum
+    }
+
+    /// Returns the index, version and content of each new value in `indexes` from `min_version` on, oldest first.
+    pub(super) fn take_fetched_values<T: BorshDeserialize>(
+        &mut self,
+        indexes: impl std::ops::RangeBounds<u16>,
+        min_version: u64,
+    ) -> Vec<(u16, u64, T)> {
+        let indexes: Vec<_> = self.fetched_indexes.extract_if(indexes, |_| true).collect();
+        let mut values: Vec<_> = (indexes.iter().map(|index| &self.values[index]))
+            .filter(|value| value.version >= min_version)
+            .map(|value| {
+                let plaintext = self.decrypt_value(value).expect("a fetched value is authentic");
+                let content = T::deserialize(&mut &plaintext[..]).expect("a gateway has encoded the value");
+                (value.index, value.version, content)
+            })
+            .collect();
+        values.sort_by_key(|(_, version, _)| *version);
+        values
+    }
+
+    /// Returns a version above `previous_version`. Ledger time also puts it above that of a write which reached only a
+    /// few nodes before its disk was lost.
+    pub(super) fn create_version(&self, ledger_time_ms: u64, previous_version: u64) -> u64 {
+        (ledger_time_ms.max((previous_version >> NONCE_BIT_COUNT) + 1) << NONCE_BIT_COUNT)
+            | (self.nonce % (1 << NONCE_BIT_COUNT))
+    }
+
+    pub(super) fn write_value(&mut self, index: u16, version: u64, content: &impl BorshSerialize) {
+        let mut plaintext = borsh::to_vec(content).expect("encoding into memory cannot fail");
+        let ciphertext_bytes = (plaintext.len() + TAG_BYTES).next_power_of_two().max(MIN_CIPHERTEXT_BYTES);
+        plaintext.resize(ciphertext_bytes - TAG_BYTES, 0);
+        let ciphertext = (self.create_cipher(index, version).encrypt(&Nonce::default(), &plaintext[..]))
+            .expect("the plaintext is within the cipher's limit");
+        self.insert_value(RegisterValue { index, version, ciphertext });
+    }
+
+    /// Returns whether a quorum has stored the latest value of register `index`.
+    pub(super) fn is_replicated(&self, index: u16) -> bool {
+        let index = usize::from(index);
+        self.list_node_versions().filter(|versions| versions[index] == self.versions[index]).count()
+            >= SETTLEMENT_QUORUM
+    }
+
+    /// The node may have lost its disk, or another process may have written meanwhile.
+    pub fn handle_disconnect(&mut self, key: &PublicKey) {
+        if let Some(node) = self.find_node(key).filter(|node| node.versions.is_some()) {
+            (node.next_list_ms, node.due_ms) = (0, 0);
+        }
+    }
+
+    pub fn handle_response(&mut self, now_ms: u64, key: &PublicKey, response: RegisterResponse) {
+        let is_authentic =
+            matches!(&response, RegisterResponse::Value(value) if self.decrypt_value(value).is_some());
+        let nonce = self.nonce;
+        let Some(node) = self.find_node(key) else { return };
+        let (index, version) = match &response {
+            RegisterResponse::Versions { request_id, versions } => {
+                if *request_id == nonce.wrapping_add(node.list_count) {
+                    let listed_versions: BTreeMap<_, _> = versions.iter().copied().collect();
+                    let get_version = |index| listed_versions.get(&index).copied().unwrap_or(0);
+                    node.versions = Some((0..REGISTER_COUNT).map(get_version).collect());
+                    (node.list_count, node.next_list_ms) = (node.list_count + 1, now_ms + LIST_INTERVAL_MS);
+                    (node.due_ms, node.retry_delay_ms) = (0, 0);
+                }
+                return;
+            }
+            RegisterResponse::Value(value) => (value.index, if is_authentic { value.version } else { 0 }),
+            RegisterResponse::Stored { index, version } => (*index, *version),
+        };
+        let Some(known_version) = node.versions.as_mut().and_then(|known| known.get_mut(usize::from(index)))
+        else {
+            return;
+        };
+        if version > std::mem::replace(known_version, version) || is_authentic {
+            (node.due_ms, node.retry_delay_ms) = (0, 0);
+        }
+        if let RegisterResponse::Value(value) = response
+            && is_authentic
+            && self.insert_value(value)
+        {
+            self.fetched_indexes.insert(index);
+        }
+    }
+
+    /// Sends each node that is due its next request.
+    pub fn send_requests(&mut self, now_ms: u64, configuration: &Configuration, outbox: &mut Outbox) {
+        for (node_index, key) in configuration.settlement_nodes.into_iter().enumerate() {
+            if self.nodes[node_index].key != Some(key) {
+                self.nodes[node_index] = NodeState { key: Some(key), ..NodeState::default() };
+            }
+            if self.nodes[node_index].due_ms > now_ms {
+                continue;
+            }
+            let (request, node) = (self.select_request(now_ms, node_index), &mut self.nodes[node_index]);
+            (node.is_waiting, node.due_ms) = (request.is_some(), node.next_list_ms);
+            let Some(request) = request else { continue };
+            let byte_count = match &request {
+                RegisterRequest::List { .. } => 0,
+                RegisterRequest::Get { .. } => MIN_CIPHERTEXT_BYTES,
+                RegisterRequest::Put(value) => value.ciphertext.len(),
+            };
+            node.retry_delay_ms = (2 * node.retry_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
+            node.due_ms = now_ms + node.retry_delay_ms + (byte_count / MIN_BYTES_PER_MS) as u64;
+            outbox.send(key, &request);
+        }
+    }
+
+    pub(super) fn get_next_deadline_ms(&self) -> u64 {
+        self.nodes.iter().map(|node| node.due_ms).min().expect("there are nodes")
+    }
+
+    fn select_request(&self, now_ms: u64, node_index: usize) -> Option<RegisterRequest> {
+        let node = &self.nodes[node_index];
+        let Some(versions) = node.versions.as_ref().filter(|_| now_ms < node.next_list_ms) else {
+            return Some(RegisterRequest::List { request_id: self.nonce.wrapping_add(node.list_count) });
+        };
+        // Each node starts at another register, so that few are fetched twice.
+        let needed_indexes: Vec<_> = self.list_needed_indexes(versions).collect();
+        if let Some(&index) = needed_indexes.get(node_index * needed_indexes.len() / SETTLEMENT_NODE_COUNT) {
+            return Some(RegisterRequest::Get { index });
+        }
+        let missing_values =
+            self.values.values().filter(|value| value.version > versions[usize::from(value.index)]);
+        if let Some(value) = missing_values.max_by_key(|value| value.version) {
+            return Some(RegisterRequest::Put(value.clone()));
+        }
+        let is_missing_elsewhere = |&index: &usize| {
+            versions[index] > self.versions[index]
+                && self.list_node_versions().any(|other_versions| other_versions[index] < versions[index])
+        };
+        let index = (node_index..versions.len()).chain(0..node_index).find(is_missing_elsewhere)?;
+        Some(RegisterRequest::Get { index: index as u16 })
+    }
+
+    /// Returns the registers in which a node with `versions` has something that the gateway may lack.
+    fn list_needed_indexes(&self, versions: &[u64]) -> impl Iterator<Item = u16> {
+        (0..REGISTER_COUNT).zip(versions.iter().zip(&self.versions)).filter_map(|(index, (version, own))| {
+            (version > own && (index == CONTROLS_INDEX || *version >= self.min_page_version)).then_some(index)
+        })
+    }
+
+    fn list_node_versions(&self) -> impl Iterator<Item = &Vec<u64>> {
+        self.nodes.iter().filter_map(|node| node.versions.as_ref())
+    }
+
+    fn find_node(&mut self, key: &PublicKey) -> Option<&mut NodeState> {
+        self.nodes.iter_mut().find(|node| node.key == Some(*key))
+    }
+
+    /// Returns whether `value` is newer than the known one.
+    fn insert_value(&mut self, value: RegisterValue) -> bool {
+        let version = &mut self.versions[usize::from(value.index)];
+        let is_newer = value.version > *version;
+        if is_newer {
+            *version = value.version;
+            self.values.insert(value.index, value);
+            self.nodes.iter_mut().filter(|node| !node.is_waiting).for_each(|node| node.due_ms = 0);
+        }
+        is_newer
+    }
+
+    fn create_cipher(&self, index: u16, version: u64) -> Aes256GcmSiv {
+        Aes256GcmSiv::new(
+            self.secret.derive_secret("vireo/register", &(index, version)).expose_bytes().into(),
+        )
+    }
+
+    fn decrypt_value(&self, value: &RegisterValue) -> Option<Vec<u8>> {
+        self.create_cipher(value.index, value.version).decrypt(&Nonce::default(), &value.ciphertext[..]).ok()
+    }
+}

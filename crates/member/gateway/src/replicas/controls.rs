@@ -1,0 +1,191 @@
+//! The controls of all members, in one register.
+//!
+//! The gateway syncs a version before it sends it, so a copy with a higher one proves that its disk is not the latest.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use vireo_crypto::PublicKey;
+use vireo_runtime::get_max_register_bytes;
+
+use super::{CONTROLS_INDEX, client::TAG_BYTES};
+use crate::{
+    accounts::AccountIndex,
+    api::{Controls, Reply, Setting},
+    context::{Caller, Context, SyncAction, count_bytes},
+    storage::LogRecord,
+};
+
+/// A reply waits this long for a quorum, since the kill switch must also work during a halt.
+const REPLY_TIMEOUT_MS: u64 = 2_000;
+
+/// By account. It omits default controls.
+type ControlsMap = BTreeMap<PublicKey, Controls>;
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Reading,
+    /// Waits for the sync of this value's version.
+    Syncing(u64, ControlsMap),
+    Writing,
+    Idle,
+}
+
+struct PendingReply {
+    deadline_ms: u64,
+    /// The number of the change that it waits for.
+    change_number: u64,
+    caller: Caller,
+    account: AccountIndex,
+    controls: Controls,
+}
+
+#[derive(Default)]
+pub(crate) struct ControlReplicas {
+    stage: Stage,
+    /// The highest that this disk has sent or adopted.
+    pub(super) version: u64,
+    /// The settings whose latest change no quorum has, each with the number of that change, or 0 if it is from the log.
+    pub(super) unreplicated_settings: BTreeMap<(PublicKey, Setting), u64>,
+    change_count: u64,
+    /// The number of changes in the latest value.
+    written_change_count: u64,
+    replies: VecDeque<PendingReply>,
+}
+
+impl ControlReplicas {
+    pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
+        self.replies.front().map(|reply| reply.deadline_ms)
+    }
+}
+
+/// Replaces the largest limits that do not fit by the kill switch, so that their loss fails closed.
+fn truncate_controls(mut controls: ControlsMap) -> ControlsMap {
+    while count_bytes(&controls) + TAG_BYTES > get_max_register_bytes(CONTROLS_INDEX) {
+        let largest = controls.values_mut().max_by_key(|controls| count_bytes(&**controls));
+        let stopped = Controls { is_kill_switch_on: true, ..Controls::default() };
+        if std::mem::replace(largest.expect("the map is not empty"), stopped.clone()).limits == stopped.limits
+        {
+            controls.pop_last();
+        }
+    }
+    controls
+}
+
+impl Context {
+    /// Logs the account's controls after a call has replaced `setting`, and starts to replicate them.
+    pub fn save_controls(&mut self, account: AccountIndex, setting: Setting) {
+        let (key, replicas) = (self.accounts[account].keys.get_account(), &mut self.replicas.controls);
+        replicas.change_count += 1;
+        replicas.unreplicated_settings.insert((key, setting), replicas.change_count);
+        self.log.append_change(LogRecord::ControlsSet(key, self.accounts[account].controls.clone()));
+        self.log.append_change(self.replicas.create_log_record());
+        self.log.request_sync();
+    }
+
+    /// Replies with the account's controls once they are synced, and replicated or [`REPLY_TIMEOUT_MS`] has passed.
+    pub fn report_controls(&mut self, caller: Caller, account: AccountIndex) {
+        let replicas = &mut self.replicas.controls;
+        replicas.replies.push_back(PendingReply {
+            deadline_ms: self.now_ms + REPLY_TIMEOUT_MS,
+            change_number: replicas.change_count,
+            caller,
+            account,
+            controls: self.accounts[account].controls.clone(),
+        });
+    }
+
+    /// Applies a [`SyncAction::SendControls`].
+    pub fn send_controls(&mut self) {
+        if let Stage::Syncing(version, controls) =
+            std::mem::replace(&mut self.replicas.controls.stage, Stage::Writing)
+        {
+            self.replicas.client.write_value(CONTROLS_INDEX, version, &controls);
+        }
+    }
+
+    /// Returns the accounts whose controls a later disk's copy has replaced.
+    pub fn replicate_controls(&mut self) -> Vec<AccountIndex> {
+        let mut changed_accounts = Vec::new();
+        if self.ledger.get_header().is_some() && self.replicas.client.check_read_quorum() {
+            let min_version = self.replicas.controls.version + 1;
+            for (_, version, copies) in
+                self.replicas.client.take_fetched_values(..=CONTROLS_INDEX, min_version)
+            {
+                changed_accounts = self.adopt_controls(version, copies);
+            }
+            self.finish_stage();
+        }
+        let (ledger_time_ms, replicas) = (self.estimate_ledger_time_ms(), &mut self.replicas.controls);
+        let replicated_count = matches!(replicas.stage, Stage::Idle).then_some(replicas.written_change_count);
+        while let Some(PendingReply { caller, controls, .. }) = replicas.replies.pop_front_if(|reply| {
+            reply.deadline_ms <= self.now_ms || Some(reply.change_number) <= replicated_count
+        }) {
+            self.log.run_after_sync(SyncAction::Reply(caller, Reply::Controls(controls)));
+        }
+        if replicated_count.is_some_and(|count| count < replicas.change_count) {
+            replicas.version = self.replicas.client.create_version(ledger_time_ms, replicas.version);
+            replicas.stage =
+                Stage::Syncing(replicas.version, truncate_controls(self.accounts.list_controls()));
+            replicas.written_change_count = replicas.change_count;
+            self.log.append_change(self.replicas.create_log_record());
+            self.log.run_after_sync(SyncAction::SendControls);
+        }
+        changed_accounts
+    }
+
+    fn finish_stage(&mut self) {
+        let replicas = &mut self.replicas.controls;
+        match replicas.stage {
+            Stage::Reading => {
+                // Each start writes again, since the latest write may have reached no quorum.
+                replicas.change_count += u64::from(
+                    replicas.version > 0
+                        || !replicas.unreplicated_settings.is_empty()
+                        || !self.accounts.list_controls().is_empty(),
+                );
+                replicas.stage = Stage::Idle;
+            }
+            Stage::Writing if self.replicas.client.is_replicated(CONTROLS_INDEX) => {
+                replicas.stage = Stage::Idle;
+                replicas.unreplicated_settings.retain(|_, number| *number > replicas.written_change_count);
+                self.log.append_change(self.replicas.create_log_record());
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes over a later disk's controls, except for the settings that this process has replaced since.
+    fn adopt_controls(&mut self, version: u64, mut copies: ControlsMap) -> Vec<AccountIndex> {
+        let (replicas, mut changed_accounts) = (&mut self.replicas.controls, Vec::new());
+        (replicas.version, replicas.change_count) = (version, replicas.change_count + 1);
+        let mut own_controls = self.accounts.list_controls();
+        for key in BTreeSet::from_iter(own_controls.keys().chain(copies.keys()).copied()) {
+            let [own, mut copy] =
+                [&mut own_controls, &mut copies].map(|map| map.remove(&key).unwrap_or_default());
+            match replicas.unreplicated_settings.get(&(key, Setting::KillSwitch)) {
+                None => {}
+                Some(0) => copy.is_kill_switch_on |= own.is_kill_switch_on,
+                Some(_) => copy.is_kill_switch_on = own.is_kill_switch_on,
+            }
+            // A change that an earlier process did not replicate may be before or after the copy, so trading stops.
+            match replicas.unreplicated_settings.get(&(key, Setting::Limits)) {
+                None => {}
+                Some(0) => copy.is_kill_switch_on |= copy.limits != own.limits,
+                Some(_) => copy.limits = own.limits.clone(),
+            }
+            if copy != own {
+                tracing::warn!(account = %key, copy.is_kill_switch_on, "restored controls that this disk lacked");
+                self.log.append_change(LogRecord::ControlsSet(key, copy.clone()));
+                self.accounts.restore_controls(key, copy);
+                changed_accounts.extend(self.accounts.find_account(&key));
+            }
+        }
+        for reply in &mut replicas.replies {
+            reply.controls.clone_from(&self.accounts[reply.account].controls);
+            reply.change_number = replicas.change_count;
+        }
+        self.log.append_change(self.replicas.create_log_record());
+        changed_accounts
+    }
+}

@@ -1,0 +1,153 @@
+//! The final failures, as a ring of pages. A failure is reported as final only once a quorum has its page.
+//!
+//! One page is written at a time, and each process first writes the latest page again. So a write that reached only a
+//! few nodes is either completed or replaced before the gateway answers anything.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::PublicKey;
+use vireo_runtime::{REGISTER_COUNT, get_max_register_bytes};
+
+use super::{CONTROLS_INDEX, client::TAG_BYTES};
+use crate::{
+    api::FailedOrder,
+    context::{Context, count_bytes},
+    finished::Fingerprint,
+};
+
+/// The least time between the starts of two writes, unless the second one fills its page.
+const MIN_WRITE_INTERVAL_MS: u64 = 200;
+/// A page is full once less than this remains, which is more than the largest failure.
+const PAGE_RESERVE_BYTES: usize = 256;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FinalFailure {
+    pub client: PublicKey,
+    pub order: FailedOrder,
+    pub fingerprint: Fingerprint,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Page {
+    number: u64,
+    failures: Vec<FinalFailure>,
+}
+
+impl Page {
+    fn get_index(&self) -> u16 {
+        CONTROLS_INDEX + 1 + (self.number % u64::from(REGISTER_COUNT - 1)) as u16
+    }
+
+    fn count_free_bytes(&self) -> usize {
+        (get_max_register_bytes(self.get_index()) - TAG_BYTES - PAGE_RESERVE_BYTES)
+            .saturating_sub(count_bytes(self))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct FailureReplicas {
+    page: Page,
+    /// That of `page`.
+    version: u64,
+    /// The gateway has applied the failures of every page up to this version.
+    pub(super) applied_version: u64,
+    /// Whether this process has completed a write.
+    pub(super) is_restored: bool,
+    is_writing: bool,
+    next_write_ms: u64,
+    /// The failures that no page has yet.
+    queue: VecDeque<FinalFailure>,
+    /// The failures that are final once `page` is replicated.
+    written_failures: Vec<FinalFailure>,
+    /// The highest tag of each client's failures in this process.
+    last_tags: BTreeMap<PublicKey, u64>,
+}
+
+impl FailureReplicas {
+    pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
+        (self.is_restored && !self.is_writing && !self.queue.is_empty()).then_some(self.next_write_ms)
+    }
+}
+
+impl Context {
+    /// Starts to replicate `failure`, whose tag is raised above the client's earlier ones.
+    pub fn queue_failure(&mut self, mut failure: FinalFailure) {
+        let replicas = &mut self.replicas.failures;
+        let last_tag = replicas.last_tags.entry(failure.client).or_default();
+        *last_tag = failure.order.tag.max(self.failures.get_highest_tag(&failure.client).max(*last_tag) + 1);
+        failure.order.tag = *last_tag;
+        replicas.queue.push_back(failure);
+    }
+
+    /// Passes each failure that a quorum has stored to `apply_failure`, oldest first, also those of other disks.
+    pub fn replicate_failures(&mut self, mut apply_failure: impl FnMut(&mut Self, FinalFailure)) {
+        if self.ledger.get_header().is_none() || !self.replicas.client.check_read_quorum() {
+            return;
+        }
+        let has_adopted_pages = self.adopt_pages();
+        let replicas = &mut self.replicas.failures;
+        if replicas.is_writing
+            && !has_adopted_pages
+            && self.replicas.client.is_replicated(replicas.page.get_index())
+        {
+            (replicas.is_writing, replicas.is_restored) = (false, true);
+            replicas.applied_version = replicas.version;
+            for failure in std::mem::take(&mut replicas.written_failures) {
+                apply_failure(self, failure);
+            }
+            self.log.append_change(self.replicas.create_log_record());
+        }
+        let replicas = &self.replicas.failures;
+        if has_adopted_pages || !(replicas.is_restored || replicas.is_writing) {
+            self.write_page();
+        } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
+            self.fill_page();
+            self.write_page();
+        }
+    }
+
+    /// Continues from the latest page of another process, and returns whether there is one.
+    fn adopt_pages(&mut self) -> bool {
+        let replicas = &mut self.replicas.failures;
+        let min_version = replicas.applied_version.max(replicas.version + 1);
+        let pages = self.replicas.client.take_fetched_values::<Page>(CONTROLS_INDEX + 1.., min_version);
+        let Some(last_number) = pages.last().map(|(.., page)| page.number) else { return false };
+        // A page with a higher number and a lower version never reached a quorum.
+        for (_, version, page) in pages.into_iter().filter(|(.., page)| page.number <= last_number) {
+            for failure in &page.failures {
+                let last_tag = replicas.last_tags.entry(failure.client).or_default();
+                if failure.order.tag > self.failures.get_highest_tag(&failure.client).max(*last_tag) {
+                    *last_tag = failure.order.tag;
+                    replicas.written_failures.push(failure.clone());
+                }
+            }
+            (replicas.version, replicas.page) = (version, page);
+        }
+        true
+    }
+
+    fn fill_page(&mut self) {
+        let FailureReplicas { page, queue, written_failures, next_write_ms, .. } =
+            &mut self.replicas.failures;
+        if page.count_free_bytes() == 0 {
+            *page = Page { number: page.number + 1, failures: Vec::new() };
+        }
+        let mut free_bytes = page.count_free_bytes();
+        while let Some(failure) = queue.pop_front_if(|_| free_bytes > 0) {
+            free_bytes = free_bytes.saturating_sub(count_bytes(&failure));
+            page.failures.push(failure.clone());
+            written_failures.push(failure);
+        }
+        *next_write_ms = self.now_ms + if free_bytes > 0 { MIN_WRITE_INTERVAL_MS } else { 0 };
+    }
+
+    fn write_page(&mut self) {
+        let ledger_time_ms = self.estimate_ledger_time_ms();
+        let (client, replicas) = (&mut self.replicas.client, &mut self.replicas.failures);
+        replicas.version =
+            client.create_version(ledger_time_ms, replicas.version.max(replicas.applied_version));
+        client.write_value(replicas.page.get_index(), replicas.version, &replicas.page);
+        replicas.is_writing = true;
+    }
+}

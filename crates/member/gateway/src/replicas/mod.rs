@@ -1,0 +1,65 @@
+//! Keeps encrypted copies of the members' controls and final failures at the settlement nodes, so that they outlast
+//! the gateway's disk. The gateway reads them before it catches up. See `journal/bug-state-lost-with-the-disk.md`.
+
+mod client;
+mod controls;
+mod failures;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{PublicKey, Secret};
+
+pub(crate) use self::failures::FinalFailure;
+use self::{client::RegisterClient, controls::ControlReplicas, failures::FailureReplicas};
+use crate::{api::Setting, storage::LogRecord};
+
+/// The other registers hold pages of failures.
+const CONTROLS_INDEX: u16 = 0;
+
+/// How much of the copies a disk reflects.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReplicaProgress {
+    controls_version: u64,
+    unreplicated_settings: Vec<(PublicKey, Setting)>,
+    failures_version: u64,
+}
+
+pub(crate) struct Replicas {
+    pub client: RegisterClient,
+    pub controls: ControlReplicas,
+    pub failures: FailureReplicas,
+}
+
+impl Replicas {
+    /// `secret` is the same at every start, and `nonce` is not.
+    pub fn new(secret: Secret, nonce: u64) -> Self {
+        let (controls, failures) = Default::default();
+        Self { client: RegisterClient::new(secret, nonce), controls, failures }
+    }
+
+    /// Returns whether the gateway has its members' latest controls and all their final failures.
+    pub fn is_restored(&self) -> bool {
+        self.failures.is_restored
+    }
+
+    pub fn create_log_record(&self) -> LogRecord {
+        LogRecord::Replicated(ReplicaProgress {
+            controls_version: self.controls.version,
+            unreplicated_settings: self.controls.unreplicated_settings.keys().copied().collect(),
+            failures_version: self.failures.applied_version,
+        })
+    }
+
+    /// Applies a [`LogRecord::Replicated`].
+    pub fn restore_progress(&mut self, progress: ReplicaProgress) {
+        self.controls.version = progress.controls_version;
+        self.controls.unreplicated_settings =
+            progress.unreplicated_settings.into_iter().map(|setting| (setting, 0)).collect();
+        self.failures.applied_version = progress.failures_version;
+        self.client.min_page_version = progress.failures_version;
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        let deadlines_ms = [self.controls.get_next_deadline_ms(), self.failures.get_next_deadline_ms()];
+        deadlines_ms.into_iter().flatten().chain([self.client.get_next_deadline_ms()]).min()
+    }
+}

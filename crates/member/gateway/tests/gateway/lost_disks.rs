@@ -1,0 +1,206 @@
+//! What a gateway's empty or older disk must not undo.
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, wire::Channel};
+
+use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*};
+
+fn set_controls(fixture: &mut Fixture, is_strict: bool) -> Reply {
+    let limits = DealerLimits { is_restricted_to_instruments: is_strict, ..Default::default() };
+    fixture.send_call(CLIENT, Call::SetDealerLimits { member: parse_member(CLIENT), limits }).unwrap();
+    set_kill_switch(fixture, is_strict)
+}
+
+fn set_kill_switch(fixture: &mut Fixture, is_on: bool) -> Reply {
+    fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on }).unwrap()
+}
+
+fn read_controls_after_restart(fixture: &mut Fixture) -> Reply {
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }).unwrap()
+}
+
+fn set_disconnected(fixture: &mut Fixture, is_disconnected: bool) {
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        !is_disconnected || *sender != get_gateway(CLIENT) || envelope.channel == Channel::GatewayResponse
+    });
+}
+
+#[test]
+fn restore_the_latest_controls_on_an_empty_or_older_disk() {
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    for is_strict in [true, false] {
+        let old_disk = fixture.simulation.copy_disk(gateway);
+        let expected = set_controls(&mut fixture, is_strict);
+        fixture.simulation.restore_disk(gateway, old_disk);
+        // A simulated settlement node loses its registers in a restart.
+        fixture.network.configuration.settlement_nodes[..5]
+            .iter()
+            .for_each(|node| fixture.simulation.restart_node(*node));
+
+        assert_eq!(read_controls_after_restart(&mut fixture), expected);
+        fixture.simulation.wipe_node(gateway);
+        assert_eq!(read_controls_after_restart(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn keep_controls_that_were_set_during_a_disconnection_across_a_checkpoint() {
+    let mut fixture = Fixture::new_funded(2);
+    set_controls(&mut fixture, false);
+    write_checkpoint(&mut fixture);
+    set_controls(&mut fixture, true);
+
+    set_disconnected(&mut fixture, true);
+    let expected = set_controls(&mut fixture, false);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(100);
+    set_disconnected(&mut fixture, false);
+
+    assert_eq!(read_controls_after_restart(&mut fixture), expected);
+}
+
+#[test]
+fn combine_a_kill_switch_from_a_disconnected_empty_disk_with_the_replicated_limits() {
+    let mut fixture = Fixture::new_funded(3);
+    let expected = set_controls(&mut fixture, true);
+    set_kill_switch(&mut fixture, false);
+
+    set_disconnected(&mut fixture, true);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    set_kill_switch(&mut fixture, true);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(100);
+    set_disconnected(&mut fixture, false);
+
+    assert_eq!(read_controls_after_restart(&mut fixture), expected);
+}
+
+#[test]
+#[should_panic(expected = "the kill switch was on one disk only")]
+fn keep_a_kill_switch_whose_disk_is_lost_during_a_disconnection() {
+    let mut fixture = Fixture::new_funded(4);
+    set_disconnected(&mut fixture, true);
+    let expected = set_kill_switch(&mut fixture, true);
+
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.run_for(100);
+    set_disconnected(&mut fixture, false);
+
+    assert_eq!(read_controls_after_restart(&mut fixture), expected, "the kill switch was on one disk only");
+}
+
+/// Returns the final states of an order before and after its gateway's disk is wiped or rolled back.
+fn repeat_failed_order(is_wiped: bool) -> [OrderState; 2] {
+    let (mut fixture, gateway) = (Fixture::new_funded(5), get_gateway(CLIENT));
+    let (order, prices) = (create_order("a", MILLION, Mode::Proven), std::mem::take(&mut fixture.prices));
+    fixture.submit_order(&order).unwrap();
+    let old_disk = fixture.simulation.copy_disk(gateway);
+    let first_state = fixture.wait_for_state("a", OrderStatus::is_final);
+    if is_wiped {
+        fixture.simulation.wipe_node(gateway)
+    } else {
+        fixture.simulation.restore_disk(gateway, old_disk)
+    }
+    fixture.simulation.restart_node(gateway);
+    (fixture.prices, fixture.events) = (prices, Vec::new());
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(30_000);
+    [first_state, fixture.submit_order(&order).unwrap().status.state]
+}
+
+#[test]
+fn trade_no_finally_failed_order_that_is_repeated_on_an_empty_disk() {
+    let [first_state, second_state] = repeat_failed_order(true);
+    assert_eq!(first_state, second_state, "the final failure has changed");
+}
+
+#[test]
+fn keep_the_reason_of_a_final_failure_on_an_older_disk() {
+    let [first_state, second_state] = repeat_failed_order(false);
+    assert_eq!(first_state, second_state, "the final failure has changed");
+}
+
+#[test]
+fn keep_a_failure_that_is_older_than_the_index_of_finished_orders() {
+    let mut fixture = Fixture::new_funded(7);
+    (fixture.simulation)
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
+    fixture.prices.clear();
+    let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
+    let [expected, _] = orders.each_ref().map(|order| {
+        fixture.submit_order(order).unwrap();
+        fixture.wait_for_state(&order.order_id, OrderStatus::is_final)
+    });
+
+    assert_eq!(fixture.submit_order(&orders[0]).unwrap().status.state, expected);
+    let other_order = create_order("old", 2 * MILLION, Mode::Proven);
+    assert_eq!(fixture.submit_order(&other_order).unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[test]
+fn restore_many_pages_of_failures_after_every_settlement_node_has_lost_them_in_turn() {
+    const ORDER_COUNT: usize = 500;
+    let (mut fixture, gateway) = (Fixture::new(8), get_gateway(CLIENT));
+    let list_failures = |fixture: &mut Fixture| {
+        let mut orders = Vec::<FailedOrder>::new();
+        loop {
+            let after_tag = orders.last().map(|order| order.tag);
+            match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
+                Ok(Reply::Failures(page)) if page.is_empty() => return orders,
+                Ok(Reply::Failures(page)) => orders.extend(page),
+                reply => panic!("unexpected reply {reply:?}"),
+            }
+        }
+    };
+    for index in 0..ORDER_COUNT {
+        fixture.submit_order(&create_order(&format!("{index:0>60}"), MILLION, Mode::Proven)).unwrap();
+    }
+    fixture.run_for(30_000);
+    let expected = list_failures(&mut fixture);
+    assert_eq!(expected.len(), ORDER_COUNT);
+
+    // The restarted gateway holds only the latest page, so it copies the others from node to node.
+    fixture.simulation.restart_node(gateway);
+    for nodes in
+        fixture.network.configuration.settlement_nodes.chunks(4).map(<[_]>::to_vec).collect::<Vec<_>>()
+    {
+        nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+        fixture.run_for(2_000);
+    }
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(list_failures(&mut fixture), expected);
+}
+
+#[test]
+fn report_no_failure_as_final_before_a_quorum_has_stored_it() {
+    let mut fixture = Fixture::new(9);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    let nodes = fixture.network.configuration.settlement_nodes;
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.channel != Channel::Register || !nodes[..6].contains(&envelope.peer)
+    });
+
+    fixture.run_for(40_000);
+
+    assert!(!fixture.list_order_statuses("a").into_iter().any(OrderStatus::is_final));
+    fixture.simulation.set_message_filter(|_, _| true);
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Unfunded);
+}
+
+#[test]
+#[should_panic(expected = "the open order has vanished")]
+fn report_an_open_order_after_the_loss_of_its_disk() {
+    let mut fixture = Fixture::new_funded(6);
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
+    fixture.send_call(CLIENT, call).expect("the open order has vanished");
+}

@@ -1,0 +1,47 @@
+# Controls and final failures were lost with a gateway's disk
+
+- **Found by:** a model that read the documented limits, and independent model testers that reproduced them on real processes.
+- **Symptom:** on an empty or older disk, a dealer traded 1,000,000 despite its confirmed kill switch and a `max_quantity` of 10. A final `no_trade`
+  became `expired`, or settled when its id was sent again. On an intact disk the id was free again after 1,048,576 later orders.
+- **Cause:** both were only in the gateway's log, and the index of finished orders dropped old failures.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An encrypted record on the ledger | Needs a new ledger rule, which a stored network must adopt first. It stays in every block and archive for ever, and names the account. Not built. |
+| Turn the kill switch on at every start with an empty disk | An older disk looks like the latest one. Not built. |
+| Encrypted registers at the settlement nodes, outside the ledger | Chosen. |
+
+## Fix
+
+Each gateway has 1,025 versioned registers at every settlement node: one for the controls, and a ring of pages for failures. It writes to 11 nodes and
+reads 11, which share a correct one. It applies no ledger update, and so signs nothing, before it has read them and written its latest page again.
+That write replaces any that reached only a few nodes. A version is ledger time with random low bits. The running gateway copies registers to nodes that
+lack them. A failure that leaves the index keeps its reason and fingerprint in the entry that an old trade has.
+
+A reply about controls waits for the quorum for at most 2 s, since the kill switch must work in a halt. The log records which settings are not replicated.
+If a later disk's copy exists too, their order is unknown, and the gateway turns the kill switch on unless they agree.
+
+## Cost
+
+- A start needs one more read and one synced write at 11 nodes. A final failure comes one such write later, at most five of which start in a second
+  unless pages fill. A trade costs nothing.
+- A settlement node sees when a gateway's order fails or its controls change, and the count of failures within a page of about 160. It sees no member, id,
+  reason or amount. Hiding the times would need a synced write at 16 nodes several times a second for every gateway.
+- A node keeps up to 17 MiB for each gateway, in memory too. An old failure takes 32 bytes of a gateway's checkpoint for ever.
+- There is a new channel, and the log has two new records.
+
+## Not fixed
+
+- **A change of controls while no quorum is reachable,** followed by the loss of the disk. No fix exists: the kill switch must be confirmed when nothing
+  but that disk can store it. `gateway::keep_a_kill_switch_whose_disk_is_lost_during_a_disconnection` is expected to fail.
+- **An open order.** It would have to be at 11 nodes before its acknowledgement. That is a round trip and 16 syncs for each log entry of each gateway, shows
+  the nodes every order as it arrives, and refuses orders during a halt. At 2,500 orders/s it would fill the ring in a minute. It was not built. Nothing
+  wrong trades, and the member can send the order again. `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
+- Failures beyond the ring, and those from before the upgrade, are on one disk.
+
+## Tests
+
+`gateway/tests/gateway/lost_disks.rs`. The simulator's oracle no longer accepts another reason for a final failure after the loss of a disk, nor a
+signature under a kill switch that a quorum has. Its lying settlement nodes store no register.
