@@ -86,9 +86,14 @@ impl LedgerClients {
         self.members.subscribe_to_changes();
     }
 
+    /// Makes each [`LedgerUpdate::Complete`] cover the bond account's events before `expiry_ms`.
+    pub fn require_bond_events(&mut self, expiry_ms: u64) {
+        self.bond_expiry_ms = self.bond_expiry_ms.max(expiry_ms);
+    }
+
     pub fn submit(&mut self, now_ms: u64, submission: &Submission, outbox: &mut Outbox) -> Digest {
         if let Submission::Bond(operation) = submission {
-            self.bond_expiry_ms = self.bond_expiry_ms.max(operation.body.expiry_ms);
+            self.require_bond_events(operation.body.expiry_ms);
         }
         let is_of_bond_account = matches!(submission, Submission::Bond(_) | Submission::Challenges(_));
         let client = if is_of_bond_account { &mut self.bond } else { &mut self.members };

@@ -257,7 +257,8 @@ pub enum Call {
         dealer: MemberId,
         quote_id: Digest,
     },
-    /// Like [`Call::Challenge`], within the share of `member` in the gateway's limit.
+    /// Like [`Call::Challenge`], within the share of `member` in the gateway's limit. It fails as `NotFound` if the
+    /// challenges have expired without effect.
     ChallengeForMember {
         member: MemberId,
         claims: Vec<Nullifier>,

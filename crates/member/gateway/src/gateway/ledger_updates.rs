@@ -208,6 +208,7 @@ impl GatewayCore {
             report_pending_trades(context);
         }
         watcher.resume_checks();
+        watcher.expire_trial_batches(context, header.ledger_time_ms);
         watcher.clear_restored_claims();
         watcher.missing_notices.handle_complete(context);
         orders.handle_complete(context, header.ledger_time_ms);

@@ -54,6 +54,8 @@ const MAX_CLAIMS_PER_FETCH: usize = 1_024;
 /// A challenge that is not on the ledger is repeated after this many checks.
 const CHALLENGE_REPEAT_CHECKS: u32 = 4;
 const CHALLENGE_LIFETIME_MS: u64 = 10_000;
+/// Nodes never refuse the challenge of an unknown claim, so only its expiry shows that it has had no effect.
+const TRIAL_LIFETIME_MS: u64 = 4_000;
 const MAX_CHALLENGE_CALLS: usize = 256;
 
 /// A pending, unchallenged claim that is not yet known to be backed.
@@ -117,11 +119,24 @@ pub(crate) struct Watcher {
     /// The callers of manual challenges, by the digest of their submission.
     callers: BTreeMap<Digest, Vec<(Caller, AccountIndex)>>,
     caller_shares: Shares,
+    trial_batches: BTreeMap<Digest, TrialBatch>,
+}
+
+/// A member's challenges, until a quorum has stored their short-lived first batch or it has expired.
+struct TrialBatch {
+    claims: Vec<Nullifier>,
+    expiry_ms: u64,
+    /// That of the bond account at the submission. Each challenge that applies adds an event.
+    event_count: u64,
 }
 
 fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
-    let keys = &context.accounts[BOND_ACCOUNT].keys;
     let expiry_ms = context.estimate_ledger_time_ms() + CHALLENGE_LIFETIME_MS;
+    submit_batch(context, claims, expiry_ms)
+}
+
+fn submit_batch(context: &mut Context, claims: Vec<Nullifier>, expiry_ms: u64) -> Digest {
+    let keys = &context.accounts[BOND_ACCOUNT].keys;
     let body = ChallengeBatch { challenger: keys.get_account(), claims, expiry_ms };
     let signature = keys.signing_key.sign(&body.compute_digest(context.configuration.get_network_id()));
     context.submit(&Submission::Challenges(Signed { body, signature }))
@@ -342,13 +357,46 @@ impl Watcher {
         claims.sort_unstable();
         claims.dedup();
         self.caller_shares.add_item(account);
-        self.callers.entry(submit_challenges(context, claims)).or_default().push((caller, account));
+        let digest = if account == BOND_ACCOUNT {
+            submit_challenges(context, claims)
+        } else {
+            let expiry_ms = context.estimate_ledger_time_ms() + TRIAL_LIFETIME_MS;
+            let event_count = context.accounts[BOND_ACCOUNT].get_wallet().get_event_count();
+            context.ledger.require_bond_events(expiry_ms);
+            let digest = submit_batch(context, claims.clone(), expiry_ms);
+            self.trial_batches.entry(digest).or_insert(TrialBatch { claims, expiry_ms, event_count });
+            digest
+        };
+        self.callers.entry(digest).or_default().push((caller, account));
         Ok(None)
+    }
+
+    /// Answers the members whose challenges no quorum has stored, once those can no longer apply.
+    pub fn expire_trial_batches(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        let event_count = context.accounts[BOND_ACCOUNT].get_wallet().get_event_count();
+        let expired: Vec<_> =
+            self.trial_batches.extract_if(.., |_, batch| batch.expiry_ms <= ledger_time_ms).collect();
+        for (digest, batch) in expired {
+            let error = if batch.event_count == event_count {
+                let message = "the challenges have expired without effect: none of the claims is pending, the \
+                               gateway lacks the bond, or the ledger was busy or unreachable";
+                ApiError::new(ErrorCode::NotFound, message)
+            } else {
+                ApiError::new(ErrorCode::Timeout, "no quorum stored the challenges")
+            };
+            self.reply_to_callers(context, &digest, Err(error));
+        }
     }
 
     pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: SubmissionOutcome) {
         self.own_claims.handle_submission(context, digest, &outcome);
-        let Some(callers) = self.callers.remove(digest) else { return };
+        if self.trial_batches.contains_key(digest) && !matches!(outcome, SubmissionOutcome::Stored) {
+            return;
+        }
+        // The first batch may expire behind a backlog. A repeated challenge costs nothing.
+        if let Some(batch) = self.trial_batches.remove(digest) {
+            submit_challenges(context, batch.claims);
+        }
         let result = match outcome {
             SubmissionOutcome::Stored => Ok(Reply::ChallengesStored),
             SubmissionOutcome::Invalid { reason } => {
@@ -358,7 +406,11 @@ impl Watcher {
                 Err(ApiError::new(ErrorCode::Unavailable, "no quorum stored the challenges"))
             }
         };
-        for (caller, account) in callers {
+        self.reply_to_callers(context, digest, result);
+    }
+
+    fn reply_to_callers(&mut self, context: &mut Context, digest: &Digest, result: Result<Reply, ApiError>) {
+        for (caller, account) in self.callers.remove(digest).into_iter().flatten() {
             self.caller_shares.remove_item(account);
             context.send_reply(caller, result.clone());
         }

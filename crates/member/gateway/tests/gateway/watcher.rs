@@ -218,3 +218,27 @@ fn report_a_challenged_claim_that_its_venue_defends() {
         "{stages:?}"
     );
 }
+
+#[test]
+fn refuse_a_members_challenge_only_if_it_cannot_apply() {
+    for stored_count in [0, 10] {
+        let mut fixture = Fixture::with_challenge_window(11, 20_000).fund_members();
+        let order = create_order("a", MILLION, Mode::Optimistic);
+        let claims = vec![fixture.submit_order(&order).unwrap().status.nullifier];
+        fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Traded(_)));
+        let nodes = fixture.network.configuration.settlement_nodes;
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            !matches!(envelope.decode(), Ok(vireo_protocol::rpc::LedgerRequest::Submit(_)))
+                || nodes[..stored_count].contains(&envelope.peer)
+        });
+
+        let call = Call::ChallengeForMember { member: parse_member(DEALERS[0]), claims };
+        let code = fixture.send_call(DEALERS[0], call).unwrap_err().code;
+        fixture.simulation.set_message_filter(|_, _| true);
+        fixture.run_for(5_000);
+
+        let challenge_count = fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. }));
+        let expected = if stored_count == 0 { (ErrorCode::NotFound, 0) } else { (ErrorCode::Timeout, 1) };
+        assert_eq!((code, challenge_count), expected);
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{Json, http::StatusCode};
-use vireo_gateway::api::NewPayment;
+use vireo_gateway::api::{self, ApiError, NewPayment};
 
 use super::parameters::{PageParameters, ReadParameters};
 use crate::{
@@ -12,8 +12,8 @@ use crate::{
     model::{Balances, Challenges, NewTransfer, NewWithdrawal, Page, Receipt},
 };
 
-/// Settlement nodes do not store a challenge of claims that they do not know, so it gets no other answer.
-const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// On a running ledger, the gateway knows sooner whether a challenge is stored or has expired.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Get the member's balances
 #[utoipa::path(get, path = "/v1/balances", tag = "account", params(ReadParameters),
@@ -112,7 +112,8 @@ pub(super) async fn get_receipt(
     responses(
         (status = 202, description = "Eleven settlement nodes have stored the challenges.", body = Challenges),
         (status = 403, description = "`forbidden`: the member may not stake the bond.", body = ErrorResponse),
-        (status = 409, description = "`challenge_not_stored`: probably no claim is pending.", body = ErrorResponse),
+        (status = 409, description = "`challenge_not_stored`: it has had no effect, and probably no claim is pending.", body = ErrorResponse),
+        (status = 503, description = "`unavailable`: the challenges may apply.", body = ErrorResponse),
     ))]
 pub(super) async fn challenge_claims(
     caller: Caller,
@@ -125,12 +126,13 @@ pub(super) async fn challenge_claims(
         return Err(Error::new(ErrorCode::Forbidden, message));
     }
     let call = caller.client.challenge_for_member(caller.get_member(), challenges.claims.clone());
-    tokio::time::timeout(CHALLENGE_TIMEOUT, call).await.map_err(|_| {
-        let message = format!(
-            "no quorum stored the challenges within {CHALLENGE_TIMEOUT:?}: none of the claims is pending, or the \
-             ledger is unreachable"
-        );
-        Error::new(ErrorCode::ChallengeNotStored, message)
-    })??;
+    let result = tokio::time::timeout(CHALLENGE_TIMEOUT, call).await.unwrap_or_else(|_| {
+        let message = format!("no quorum stored the challenges within {CHALLENGE_TIMEOUT:?}");
+        Err(ApiError::new(api::ErrorCode::Timeout, message))
+    });
+    result.map_err(|error| match error.code {
+        api::ErrorCode::NotFound => Error::new(ErrorCode::ChallengeNotStored, error.message),
+        _ => error.into(),
+    })?;
     Ok((StatusCode::ACCEPTED, Json(challenges)))
 }
