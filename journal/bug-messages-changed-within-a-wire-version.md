@@ -1,0 +1,8 @@
+# Messages changed within a wire version
+
+- **Found by:** an independent model tester of the operators' tools.
+- **Symptom:** in a rolling upgrade, an upgraded gateway and issuer connected to earlier nodes and reported ready, but orders expired and deposits timed out.
+- **Cause:** the lease messages gained fields, and the wire version stayed at 2.
+- **Fix:** it is 3, so the handshake fails.
+- **Cost:** all nodes must be upgraded together.
+- **Test:** the declarations of serialized types list the version.
