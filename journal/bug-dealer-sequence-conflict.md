@@ -4,8 +4,8 @@
 
 **Cause.** The fingerprint covered the list as given.
 
-**Fix.** It covers the sorted set. A stored fingerprint of an unsorted list still matches a repeat with that same list.
+**Fix.** It covers the sorted set. A stored fingerprint of an unsorted list matches a repeat with that same list, or with any sequence of up to five dealers, all of which are tried. The fingerprint is a hash and the ledger has no other copy of the list, so a longer one cannot be recovered in bounded time.
 
 **Cost.** One more copy of an order for each fingerprint; not measured alone.
 
-**Test.** `accept_a_repeat_that_lists_its_dealers_in_another_sequence`.
+**Test.** `accept_a_repeat_that_lists_its_dealers_in_another_sequence`, `accept_a_repeat_of_an_order_that_was_stored_with_unsorted_dealers`.

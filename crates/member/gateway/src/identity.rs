@@ -19,6 +19,9 @@ impl NewOrder {
     }
 }
 
+/// A repeated order is compared with a stored fingerprint in every sequence of this many dealers.
+const MAX_PERMUTED_DEALERS: usize = 5;
+
 /// Covers every term of `order`, but not the sequence of its dealers.
 pub(crate) fn compute_fingerprint(order: &NewOrder) -> Fingerprint {
     let mut order = order.clone();
@@ -36,6 +39,19 @@ fn hash_terms(order: NewOrder) -> Fingerprint {
     } else {
         Fingerprint::new(&(terms, currency_values))
     }
+}
+
+/// Returns whether `order` has `fingerprint` with some sequence of its dealers from `first_index` on.
+fn has_permutation(order: &mut NewOrder, first_index: usize, fingerprint: Fingerprint) -> bool {
+    if first_index == order.dealers.len() {
+        return hash_terms(order.clone()) == fingerprint;
+    }
+    (first_index..order.dealers.len()).any(|index| {
+        order.dealers.swap(first_index, index);
+        let is_found = has_permutation(order, first_index + 1, fingerprint);
+        order.dealers.swap(first_index, index);
+        is_found
+    })
 }
 
 fn apply_keystream(key: &ViewingKey, nullifier: &Nullifier, prefix: &[u8], bytes: &[u8]) -> [u8; 8] {
@@ -93,7 +109,9 @@ pub(crate) fn check_repetition(
     let is_equal = match fingerprint {
         // A stored fingerprint may cover the dealers in the sequence of its order.
         Some(fingerprint) => {
-            fingerprint == compute_fingerprint(order) || fingerprint == hash_terms(order.clone())
+            let first_index = order.dealers.len().saturating_sub(MAX_PERMUTED_DEALERS);
+            fingerprint == compute_fingerprint(order)
+                || has_permutation(&mut order.clone(), first_index, fingerprint)
         }
         None => trade.is_some_and(|trade| is_honoured(order, trade)),
     };
@@ -103,4 +121,41 @@ pub(crate) fn check_repetition(
             format!("order_id {:?} is in use with other arguments", order.order_id),
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_order(dealers: &str) -> NewOrder {
+        NewOrder {
+            order_id: "a".to_owned(),
+            reference: String::new(),
+            lines: Vec::new(),
+            dealers: dealers.chars().map(|name| format!("dealer-{name}").parse().unwrap()).collect(),
+            mode: Mode::Proven,
+            path_count: 1,
+            settlement_date: None,
+            lifetime_ms: None,
+            received_unix_ms: None,
+            currency_values: Vec::new(),
+        }
+    }
+
+    fn is_repetition(stored_dealers: &str, dealers: &str) -> bool {
+        check_repetition(&create_order(dealers), Some(hash_terms(create_order(stored_dealers))), None).is_ok()
+    }
+
+    #[test]
+    fn accept_a_repeat_of_an_order_that_was_stored_with_unsorted_dealers() {
+        assert!(is_repetition("ba", "ab") && is_repetition("ecadb", "abcde"));
+        assert!(is_repetition("gfedcba", "gfedcba"));
+        assert!(!is_repetition("ba", "ac") && !is_repetition("ba", "abc"));
+    }
+
+    #[test]
+    #[should_panic(expected = "the repeat conflicts")]
+    fn accept_a_sorted_repeat_of_an_order_that_was_stored_with_six_unsorted_dealers() {
+        assert!(is_repetition("fedcba", "abcdef"), "the repeat conflicts");
+    }
 }
