@@ -287,7 +287,11 @@ impl<C: Core> Driver<C> {
             }
         }
         let ledger_height = self.core.get_ledger_header().map(|header| header.height);
-        self.lease.filter_envelopes(&mut self.effects.outbox.envelopes, ledger_height, C::is_answer);
+        self.lease.filter_envelopes(
+            &mut self.effects.outbox.envelopes,
+            ledger_height,
+            C::get_lease_requirement,
+        );
         self.endpoint.send_outbox(&mut self.effects.outbox);
     }
 }

@@ -38,17 +38,26 @@ pub trait Core {
         None
     }
 
-    /// Returns whether a message to a venue only answers a request, and so cannot undo another process's final answer.
-    /// It also leaves while the node holds its lease at fewer than a quorum.
-    fn is_answer(_envelope: &Envelope) -> bool
+    /// Returns how much of its lease a gateway needs to send `envelope` to a venue.
+    fn get_lease_requirement(_envelope: &Envelope) -> LeaseRequirement
     where
         Self: Sized,
     {
-        false
+        LeaseRequirement::Quorum
     }
 
     /// Copies the core's counts for a scrape. It must not scan anything that grows with the load.
     fn report_metrics(&self, _now_ms: u64, _report: &mut Report) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseRequirement {
+    /// The message could undo another process's final answer.
+    Quorum,
+    /// The message only answers a request, so it also leaves while too few other nodes remain for a quorum.
+    Reservation,
+    /// The message commits no member to anything.
+    None,
 }
 
 #[derive(Debug)]

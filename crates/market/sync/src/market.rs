@@ -422,8 +422,8 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         self.core.is_ready()
     }
 
-    fn is_answer(envelope: &Envelope) -> bool {
-        C::is_answer(envelope)
+    fn get_lease_requirement(envelope: &Envelope) -> vireo_runtime::LeaseRequirement {
+        C::get_lease_requirement(envelope)
     }
 
     fn get_ledger_header(&self) -> Option<&Header> {

@@ -17,7 +17,7 @@ use vireo_protocol::{
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use super::{LEASE_DURATION, LeaseRequest, LeaseResponse};
-use crate::Role;
+use crate::{LeaseRequirement, Role};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between requests while the process does not hold the lease.
@@ -108,12 +108,12 @@ impl Lease {
     /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
     /// of a process that crashed when it lost the lease, for which a replacement waits.
     ///
-    /// A message for which `is_answer` holds needs only [`LeaseState::reserved_until`]: see [`crate::Core::is_answer`].
+    /// `get_requirement` exempts some messages to a venue.
     pub fn filter_envelopes(
         &mut self,
         envelopes: &mut Vec<Envelope>,
         ledger_height: Option<u64>,
-        is_answer: fn(&Envelope) -> bool,
+        get_requirement: fn(&Envelope) -> LeaseRequirement,
     ) {
         if !self.is_needed || self.state.borrow().held_until > Some(Instant::now()) {
             self.held_height = ledger_height;
@@ -121,7 +121,11 @@ impl Lease {
         }
         let is_reserved = self.state.borrow().reserved_until > Some(Instant::now());
         envelopes.retain(|envelope| match envelope.channel {
-            Channel::ToVenue => is_reserved && is_answer(envelope),
+            Channel::ToVenue => match get_requirement(envelope) {
+                LeaseRequirement::Quorum => false,
+                LeaseRequirement::Reservation => is_reserved,
+                LeaseRequirement::None => true,
+            },
             Channel::Register => false,
             Channel::LedgerRequest | Channel::AnonymousLedgerRequest if ledger_height > self.held_height => {
                 !matches!(borsh::from_slice(&envelope.payload), Ok(LedgerRequest::Submit(_)))
@@ -242,9 +246,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn send_only_answers_to_a_venue_while_too_few_nodes_remain_for_another_holder() {
-        for (grant_count, has_held_lease, expected) in
-            [(11, true, &[0, 1][..]), (10, true, &[1]), (6, true, &[1]), (5, true, &[]), (10, false, &[])]
-        {
+        for (grant_count, has_held_lease, expected) in [
+            (11, true, &[0, 1, 2][..]),
+            (10, true, &[1, 2]),
+            (6, true, &[1, 2]),
+            (5, true, &[2]),
+            (10, false, &[2]),
+        ] {
             let grant = NodeState::Granting(Instant::now() + LEASE_DURATION);
             let states = std::array::from_fn(|index| (index < grant_count).then_some(grant));
             let state = watch::channel(LeaseState::new(true, has_held_lease, states)).1;
@@ -255,9 +263,12 @@ mod tests {
                 channel: Channel::ToVenue,
                 payload: vec![kind].into(),
             };
-            let mut envelopes = vec![create_envelope(0), create_envelope(1)];
+            let mut envelopes = vec![create_envelope(0), create_envelope(1), create_envelope(2)];
 
-            lease.filter_envelopes(&mut envelopes, Some(1), |envelope| envelope.payload[0] == 1);
+            lease.filter_envelopes(&mut envelopes, Some(1), |envelope| {
+                [LeaseRequirement::Quorum, LeaseRequirement::Reservation, LeaseRequirement::None]
+                    [usize::from(envelope.payload[0])]
+            });
 
             let kinds: Vec<_> = envelopes.iter().map(|envelope| envelope.payload[0]).collect();
             assert_eq!(kinds, expected, "with {grant_count} grants");
@@ -290,7 +301,7 @@ mod tests {
         })));
         let mut is_sent = |ledger_height| {
             let mut envelopes = vec![Envelope::new(nodes[0], &request)];
-            lease.filter_envelopes(&mut envelopes, Some(ledger_height), |_| false);
+            lease.filter_envelopes(&mut envelopes, Some(ledger_height), |_| LeaseRequirement::Quorum);
             !envelopes.is_empty()
         };
 

@@ -14,7 +14,7 @@ use vireo_market::{
     messages::{ToMember, ToVenue},
 };
 use vireo_protocol::wire::{Channel, Envelope};
-use vireo_runtime::{Core, Effects, Input, NodeContext};
+use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
 
 use self::update_queue::UpdateQueue;
@@ -414,8 +414,13 @@ impl Core for GatewayCore {
         deadlines_ms.into_iter().flatten().min()
     }
 
-    fn is_answer(envelope: &Envelope) -> bool {
-        matches!(envelope.decode(), Ok(ToVenue::Responses(_) | ToVenue::Price(_)))
+    fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {
+        match envelope.decode() {
+            Ok(ToVenue::Responses(_) | ToVenue::Price(_)) => LeaseRequirement::Reservation,
+            // The watcher challenges a claim whose decision it cannot fetch.
+            Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
+            _ => LeaseRequirement::Quorum,
+        }
     }
 
     fn get_ledger_header(&self) -> Option<&vireo_protocol::Header> {
