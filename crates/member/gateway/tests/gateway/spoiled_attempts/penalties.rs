@@ -71,8 +71,8 @@ fn refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding() {
 
 #[test]
 fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout() {
-    for delay_ms in [850, 900, 950] {
-        let mut fixture = Fixture::new_funded(8);
+    for (seed, delay_ms) in (5..9).flat_map(|seed| [850, 900, 950].map(|delay_ms| (seed, delay_ms))) {
+        let mut fixture = Fixture::new_funded(seed);
         fixture.deposit_notes(CLIENT, "USD", &[3 * MILLION; 4]);
         fixture.prices.remove(DEALERS[1]);
         let (member, price) = (parse_member(DEALERS[1]), fixture.get_bond().parse_price("99.5").unwrap());
@@ -106,12 +106,13 @@ fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeo
             }
         }
 
-        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., .. });
+        // A second decision of an attempt that has traded is refused as a duplicate, which costs its dealer nothing.
+        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., refusal, .. } if *refusal != vireo_protocol::Refusal::DuplicateNullifier);
         assert!(fixture.count_refusals() > 0);
         assert_eq!(
             (fixture.count_trades(), fixture.count_events(is_repeated)),
             (4, 0),
-            "delay_ms {delay_ms}"
+            "seed {seed}, delay_ms {delay_ms}"
         );
     }
 }
