@@ -61,7 +61,7 @@ fn stop_dealer(fixture: &mut Fixture) {
 
 #[test]
 fn report_no_signed_quote_as_declined_until_it_has_expired() {
-    for (has_lost_disk, reason) in [(false, DeclineReason::KillSwitch), (true, DeclineReason::Dealer)] {
+    for has_lost_disk in [false, true] {
         let (mut fixture, order) = create_signed_order();
         assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Ok(QuoteState::Sent));
         fixture.run_for(100);
@@ -73,7 +73,7 @@ fn report_no_signed_quote_as_declined_until_it_has_expired() {
         fixture.run_until(|fixture| !fixture.list_quote_states(DEALER).is_empty());
         let ledger_time_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
         assert!(ledger_time_ms >= order.get_authorization().expiry_ms);
-        assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Declined(reason)]);
+        assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Declined(DeclineReason::KillSwitch)]);
     }
 }
 
