@@ -1,8 +1,10 @@
 //! Decodes NewOrderSingle and NewOrderMultileg. A field that the order would not honour is refused.
 
-use vireo_gateway::api::{NewOrder, NewOrderLine};
+use jiff::civil;
+use vireo_gateway::api::{MIN_LIFETIME_MARGIN_MS, NewOrder, NewOrderLine};
 use vireo_market::{
-    Currency, Date, Instrument, InstrumentKind, MAX_REFERENCE_BYTES, MemberId, ReferenceValue, parse_amount,
+    Currency, Date, Instrument, InstrumentKind, MAX_REFERENCE_BYTES, Market, MemberId, ReferenceValue,
+    parse_amount,
 };
 use vireo_protocol::{
     Mode, Side, check_count,
@@ -79,7 +81,7 @@ pub(crate) fn decode_order(
     ] {
         check_count("length", count, 0, max_count).map_err(|error| create_value_error(tag, error))?;
     }
-    let order = NewOrder {
+    let mut order = NewOrder {
         order_id,
         reference,
         lines,
@@ -95,7 +97,26 @@ pub(crate) fn decode_order(
         received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
         currency_values,
     };
+    if !is_stale && message.find_text(tag::TRADE_DATE)?.is_some() {
+        limit_to_trade_date(&context.market, now_ms, &mut order)?;
+    }
     if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
+}
+
+/// Shortens the lifetime of `order` if the trade date of `now_ms` ends before it.
+fn limit_to_trade_date(market: &Market, now_ms: u64, order: &mut NewOrder) -> Result<(), TermsError> {
+    let next_date = civil::Date::from(market.get_trade_date(now_ms)).tomorrow().ok();
+    let end_ms = next_date
+        .and_then(|date| Date::new(date.year(), date.month(), date.day()).ok())
+        .and_then(|date| market.calendar.compute_unix_ms(date, 0, 0));
+    let remaining_ms = end_ms.unwrap_or(0).saturating_sub(now_ms);
+    if remaining_ms < market.quote_timeout_ms + MIN_LIFETIME_MARGIN_MS {
+        return Err(create_value_error(tag::TRADE_DATE, "the date ends too soon for an auction"));
+    }
+    if remaining_ms < order.get_lifetime_ms(market) {
+        order.lifetime_ms = Some(remaining_ms);
+    }
+    Ok(())
 }
 
 /// Returns the order for which a client's QuoteRequest asks for prices.

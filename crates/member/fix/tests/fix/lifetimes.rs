@@ -309,3 +309,22 @@ fn date_an_order_by_the_ledger_if_the_host_clock_is_behind() {
         assert_eq!((terms.received_unix_ms, terms.lifetime_ms), (Some(ledger_time.0), Some(60_000)));
     }
 }
+
+#[test]
+fn end_an_order_with_its_trade_date() {
+    for (remaining_ms, report, lifetime_ms) in [
+        (30_000, "150=0", None),
+        (29_999, "150=0", Some(29_999)),
+        (3_000, "150=0", Some(3_000)),
+        (2_999, "150=8", None),
+    ] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.time.utc.0 += 12 * 3_600_000 - remaining_ms;
+
+        fixture.send_message(&mut client, &format!("{FX_ORDER}|11=A1|75=20270128"));
+
+        fixture.expect_messages(&client, &[report]);
+        assert_eq!(fixture.gateway.orders.values().find_map(|(order, _)| order.lifetime_ms), lifetime_ms);
+    }
+}

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::Market;
 use vireo_protocol::{Header, Nullifier};
 
-use super::{Orders, Phase, time_budget::compute_default_lifetime_ms};
+use super::{Orders, Phase};
 use crate::{
     api::NewOrder,
     context::{Context, SyncAction},
@@ -41,10 +41,6 @@ fn get_lease_duration_ms(market: &Market, order: &NewOrder) -> u64 {
     market.quote_timeout_ms + order.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
 }
 
-fn get_lifetime_ms(context: &Context, order: &NewOrder) -> u64 {
-    order.lifetime_ms.unwrap_or_else(|| compute_default_lifetime_ms(context))
-}
-
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lifetime {
     /// On ledger time, and fixed once it is not [`UNKNOWN_DEADLINE_MS`]. No attempt is valid after it.
@@ -67,7 +63,7 @@ pub(super) struct AttemptBounds {
 impl Lifetime {
     /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
     pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
-        let lifetime_ms = get_lifetime_ms(context, order);
+        let lifetime_ms = order.get_lifetime_ms(&context.market);
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
         let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market, order)).saturating_sub(age_ms);
         // A front end's log is one more disk that may hold a finally failed order.
@@ -148,7 +144,7 @@ impl Orders {
                 && order.is_synced
                 && !matches!(order.phase, Phase::Restored)
                 && context.ledger.get_header().is_some_and(|header| {
-                    header.wall_time_ms + get_lifetime_ms(context, terms) >= lifetime.wall_deadline_ms
+                    header.wall_time_ms + terms.get_lifetime_ms(&context.market) >= lifetime.wall_deadline_ms
                 })
             {
                 let remaining_ms = order.bounds.stop_ms.saturating_sub(context.now_ms);

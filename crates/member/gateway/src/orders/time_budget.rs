@@ -2,7 +2,12 @@
 //!
 //! The unit is the longest attempt. No fault can lengthen it, because an attempt ends at its expiry.
 
-use crate::{api::MAX_LIFETIME_MS, context::Context};
+use vireo_market::Market;
+
+use crate::{
+    api::{MAX_LIFETIME_MS, NewOrder},
+    context::{Context, ORDER_EXPIRY_MARGIN_MS},
+};
 
 /// How many attempts of one order any dealer may spoil, with a winning quote that is refused or expires. A correct
 /// dealer's quote is refused when it shared its notes, so one refusal must not cost the client the best price.
@@ -17,9 +22,18 @@ const ATTEMPT_GAP_MS: u64 = 500;
 
 /// Returns the longest time for `spoiled_count` spoiled attempts and then a trade with a correct dealer.
 pub(super) fn compute_time_budget_ms(context: &Context, spoiled_count: u64) -> u64 {
-    (spoiled_count + CLEAN_ATTEMPT_COUNT) * (context.get_attempt_lifetime_ms() + ATTEMPT_GAP_MS)
+    compute_attempts_duration_ms(&context.market, spoiled_count)
 }
 
-pub(super) fn compute_default_lifetime_ms(context: &Context) -> u64 {
-    compute_time_budget_ms(context, MIN_SPOILED_ATTEMPTS).min(MAX_LIFETIME_MS)
+fn compute_attempts_duration_ms(market: &Market, spoiled_count: u64) -> u64 {
+    (spoiled_count + CLEAN_ATTEMPT_COUNT)
+        * (market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS + ATTEMPT_GAP_MS)
+}
+
+impl NewOrder {
+    /// Returns `lifetime_ms` or its default.
+    pub fn get_lifetime_ms(&self, market: &Market) -> u64 {
+        (self.lifetime_ms)
+            .unwrap_or(compute_attempts_duration_ms(market, MIN_SPOILED_ATTEMPTS).min(MAX_LIFETIME_MS))
+    }
 }
