@@ -247,7 +247,7 @@ impl Member {
                 self.orders.held.push(nullifier);
                 continue;
             }
-            let has_expired = open.is_restored && stored.compute_remaining_lease_ms(context) == 0;
+            let has_expired = open.is_restored && !stored.is_within_lease(context);
             let call = match stored.order.clone() {
                 Some(order) if !stored.is_stopped() && !has_expired => Call::SubmitOrder { member, order },
                 // The gateway records it as failed, so a delayed copy of the first submission cannot trade.

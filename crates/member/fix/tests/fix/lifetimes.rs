@@ -328,3 +328,16 @@ fn end_an_order_with_its_trade_date() {
         assert_eq!(fixture.gateway.orders.values().find_map(|(order, _)| order.lifetime_ms), lifetime_ms);
     }
 }
+
+#[test]
+fn start_no_order_from_an_old_disk_once_its_failure_can_be_final() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    let log = fixture.log.clone();
+
+    // The model ignores the age of an order, as the core does while the host's clock is further ahead than that.
+    fixture.advance_time(10_000);
+
+    check_old_disk(&mut fixture, log);
+}

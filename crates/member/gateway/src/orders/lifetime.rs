@@ -36,9 +36,11 @@ pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
     market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
 }
 
-/// Also the age since its `received_unix_ms` at which a new order expires without an attempt.
-fn get_lease_duration_ms(market: &Market, order: &NewOrder) -> u64 {
-    market.quote_timeout_ms + order.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
+impl NewOrder {
+    /// Also the age since its `received_unix_ms` at which a new order expires without an attempt.
+    pub fn get_lease_duration_ms(&self, market: &Market) -> u64 {
+        market.quote_timeout_ms + self.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -65,7 +67,7 @@ impl Lifetime {
     pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
         let lifetime_ms = order.get_lifetime_ms(&context.market);
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
-        let lease_ms = lifetime_ms.min(get_lease_duration_ms(&context.market, order)).saturating_sub(age_ms);
+        let lease_ms = lifetime_ms.min(order.get_lease_duration_ms(&context.market)).saturating_sub(age_ms);
         // A front end's log is one more disk that may hold a finally failed order.
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
         let ledger_time_ms = context.estimate_ledger_time_ms();
@@ -123,7 +125,7 @@ impl AttemptBounds {
     /// Returns the end of a lease that starts now, which is never before [`Self::compute_expiry_ms`].
     pub fn compute_lease_end_ms(&self, context: &Context, order: &NewOrder) -> u64 {
         let remaining_ms = self.stop_ms.saturating_sub(context.now_ms);
-        let duration_ms = get_lease_duration_ms(&context.market, order).min(remaining_ms);
+        let duration_ms = order.get_lease_duration_ms(&context.market).min(remaining_ms);
         self.max_expiry_ms.min(context.estimate_ledger_time_ms() + duration_ms)
     }
 }
@@ -156,7 +158,7 @@ impl Orders {
             }
             let lease_end_ms = order.bounds.compute_lease_end_ms(context, terms);
             let max_due_end_ms =
-                ledger_time_ms + get_lease_duration_ms(&context.market, terms) - MIN_RENEWAL_AGE_MS;
+                ledger_time_ms + terms.get_lease_duration_ms(&context.market) - MIN_RENEWAL_AGE_MS;
             if lifetime.lease_end_ms < lease_end_ms.min(max_due_end_ms) {
                 lifetime.lease_end_ms = lease_end_ms;
                 context.log.append_change(LogRecord::LeaseRenewed { nullifier, lease_end_ms });
