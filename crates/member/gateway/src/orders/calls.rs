@@ -60,7 +60,7 @@ impl Orders {
     }
 
     /// Returns the fingerprint of the known order with `nullifier`, and the account sequence of its trade's first event.
-    fn find_original(
+    pub(super) fn find_original(
         &self,
         context: &Context,
         account: AccountIndex,

@@ -15,6 +15,7 @@ use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, NewOrder, PriceAnswer, PriceReport, Reply, create_acceptance_conflict},
     context::{CallResult, Caller, Context, create_argument_error},
+    finished::Fingerprint,
     identity::{check_repetition, compute_fingerprint},
     reads::Reads,
     venues::DecisionNode,
@@ -90,6 +91,19 @@ fn add_placeholder_limits(mut order: NewOrder) -> NewOrder {
     order
 }
 
+/// Overwrites the first half of `quote_id` with `fingerprint` and a checksum.
+fn insert_fingerprint(mut quote_id: Digest, fingerprint: Fingerprint) -> Digest {
+    quote_id.0[..8].copy_from_slice(&fingerprint.to_bytes());
+    quote_id.0[8..16].copy_from_slice(&Fingerprint::new(&fingerprint.to_bytes()).to_bytes());
+    quote_id
+}
+
+/// Returns `None` for a `quote_id` that has no fingerprint, such as one from an earlier release.
+fn extract_fingerprint(quote_id: Digest) -> Option<Fingerprint> {
+    let fingerprint = Fingerprint::from_bytes(*quote_id.0.first_chunk()?);
+    (insert_fingerprint(quote_id, fingerprint) == quote_id).then_some(fingerprint)
+}
+
 impl OwnRequest {
     /// `order` must be valid.
     fn new(context: &mut Context, (account, tag_digest): RequestKey, order: NewOrder) -> Self {
@@ -139,8 +153,17 @@ impl OwnRequest {
     }
 
     /// An order id can be asked for again once it is forgotten, so an acceptance names the terms that its sender saw.
-    fn compute_quote_id(&self, offer: &PriceOffer) -> Digest {
-        hash("vireo/price-quote-id", &(&self.request, offer))
+    ///
+    /// The id starts with the fingerprint of the accepting order, which outlives the request.
+    fn compute_quote_id(&self, dealer: &MemberId, offer: &PriceOffer) -> Digest {
+        let fingerprint = compute_fingerprint(&self.create_acceptance(dealer, offer));
+        insert_fingerprint(hash("vireo/price-quote-id", &(&self.request, offer)), fingerprint)
+    }
+
+    fn create_acceptance(&self, dealer: &MemberId, offer: &PriceOffer) -> NewOrder {
+        let mut order = NewOrder { dealers: vec![dealer.clone()], ..self.create_dated_order() };
+        order.lines.iter_mut().zip(&offer.prices).for_each(|(line, price)| line.limit_price = Some(*price));
+        order
     }
 
     fn create_dated_order(&self) -> NewOrder {
@@ -152,16 +175,17 @@ impl OwnRequest {
     }
 
     fn create_reply(&self, context: &Context) -> Reply {
-        let convert_answer = |dealer: &AskedDealer| match &dealer.answer {
+        let convert_answer = |id, dealer: &AskedDealer| match &dealer.answer {
             None => PriceAnswer::Unanswered,
             Some((_, None)) => PriceAnswer::Declined,
             Some((_, Some(offer))) => PriceAnswer::Quoted {
-                quote_id: self.compute_quote_id(offer),
+                quote_id: self.compute_quote_id(id, offer),
                 prices: offer.prices.clone(),
                 valid_for_ms: compute_validity_ms(context, offer),
             },
         };
-        let answers = self.dealers.iter().map(|(id, dealer)| (id.clone(), convert_answer(dealer))).collect();
+        let answers =
+            self.dealers.iter().map(|(id, dealer)| (id.clone(), convert_answer(id, dealer))).collect();
         Reply::Prices(PriceReport { order: self.create_dated_order(), answers })
     }
 }
@@ -317,8 +341,14 @@ impl Orders {
         (dealer, quote_id): (MemberId, Digest),
     ) -> CallResult {
         let Some(own) = self.price_requests.requests.get(&compute_key(context, account, &order_id)) else {
-            let open = self.orders.get(&compute_nullifier(context, account, &order_id));
-            if open.is_some_and(|open| open.stored.order.dealers != [dealer]) {
+            let nullifier = compute_nullifier(context, account, &order_id);
+            let original =
+                self.find_original(context, account, &nullifier).and_then(|(original, _)| original);
+            if self.orders.get(&nullifier).is_some_and(|open| open.stored.order.dealers != [dealer])
+                || original
+                    .zip(extract_fingerprint(quote_id))
+                    .is_some_and(|(original, accepted)| original != accepted)
+            {
                 return Err(create_acceptance_conflict(&order_id));
             }
             return self.get_order(context, reads, caller, account, order_id);
@@ -326,14 +356,13 @@ impl Orders {
         let (_, offer) = (own.find_offer(&dealer)).ok_or_else(|| {
             ApiError::new(ErrorCode::Refused, format!("dealer {dealer} has given no price"))
         })?;
-        if quote_id != own.compute_quote_id(offer) {
+        if quote_id != own.compute_quote_id(&dealer, offer) {
             return Err(ApiError::new(
                 ErrorCode::Conflict,
                 format!("quote_id is not that of dealer {dealer}"),
             ));
         }
-        let mut order = NewOrder { dealers: vec![dealer.clone()], ..own.create_dated_order() };
-        order.lines.iter_mut().zip(&offer.prices).for_each(|(line, price)| line.limit_price = Some(*price));
+        let order = own.create_acceptance(&dealer, offer);
         if compute_validity_ms(context, offer) == 0
             && self.check_order(context, account, &order)? == Some(Reply::OrderChecked { is_new: true })
         {

@@ -303,3 +303,24 @@ fn refuse_a_second_acceptance_of_a_failed_order_after_a_restart() {
 
     assert_eq!(result, Err(ErrorCode::Conflict), "another dealer's acceptance is no conflict");
 }
+
+#[test]
+fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first() {
+    for mut fixture in [Fixture::new_funded(9), Fixture::new(9)] {
+        let calls = request_prices(&mut fixture, "a").into_iter().zip(DEALERS).map(|(answer, dealer)| {
+            let PriceAnswer::Quoted { quote_id, .. } = answer else { panic!("{dealer} has given no price") };
+            let (member, order_id) = (parse_member(CLIENT), "a".to_owned());
+            Call::AcceptPrice { member, order_id, dealer: parse_member(dealer), quote_id }
+        });
+        let calls: Vec<_> = calls.collect();
+        fixture.send_call(CLIENT, calls[0].clone()).unwrap();
+        fixture.wait_for_state("a", OrderStatus::is_final);
+        fixture.run_for(1_000);
+
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+
+        let codes =
+            calls.into_iter().map(|call| fixture.send_call(CLIENT, call).err().map(|error| error.code));
+        assert_eq!(codes.collect::<Vec<_>>(), [None, Some(ErrorCode::Conflict)]);
+    }
+}
