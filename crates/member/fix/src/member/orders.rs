@@ -516,6 +516,7 @@ impl Member {
     fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, state: &OrderState) {
         let Some(open) = self.orders.open.get(&nullifier) else { return };
         let (stored, is_stale) = (open.stored.value.clone(), open.is_stale());
+        let has_original = open.has_original == Some(true);
         let (reporter, has_terms) = (stored.create_reporter(context, nullifier), stored.order.is_some());
         // An order that was never acknowledged may repeat one whose cancellation has been reported.
         let is_unacknowledged = stored.phase == Phase::Unacknowledged;
@@ -533,6 +534,12 @@ impl Member {
             }
             OrderState::Failed { .. } if !has_terms && is_unacknowledged => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
+            }
+            // The original's report answered its cancellation, so a copy of it would have another ClOrdID.
+            OrderState::Failed { failure: Failure::Cancelled, .. }
+                if is_unacknowledged && has_original && stored.cancellation_id.is_none() =>
+            {
+                self.session.send_report(context, reporter.create_state_report(Some(state)), false);
             }
             OrderState::Failed { failure, .. } => {
                 let report = match &stored.cancellation_id {

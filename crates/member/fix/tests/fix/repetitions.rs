@@ -227,3 +227,18 @@ fn replay_a_confirmation_unchanged_after_a_correction_and_a_new_time_zone() {
 
     fixture.expect_messages(&client, &["35=A", reports[0], reports[1]]);
 }
+
+#[test]
+fn answer_a_copy_of_a_cancelled_order_with_its_status() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["150=6"]);
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+    fixture.expect_messages(&client, &["150=4|11=C1"]);
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O"));
+
+    fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=cancelled"]);
+}
