@@ -175,6 +175,10 @@ impl Acceptor {
     /// During this period after a start, a dealer that logs on gets the requests that have arrived since the start.
     pub fn set_reconnection_period(&mut self, is_reconnection_period: bool) {
         self.context.is_reconnection_period = is_reconnection_period;
+        // The cursor was kept for a Logon within the period. A later one must not get those requests.
+        if !is_reconnection_period && self.events.active_members.is_empty() && self.events.call_id.is_none() {
+            self.events.cursor = EventCursor::END;
+        }
     }
 
     pub fn handle_input(&mut self, time: Time, input: Input) {

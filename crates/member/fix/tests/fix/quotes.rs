@@ -213,3 +213,21 @@ fn forward_a_request_from_the_catch_up_of_a_gateway_with_an_open_order() {
 
     fixture.expect_messages(&dealer, &["35=A", "35=R"]);
 }
+
+#[test]
+fn forward_no_old_request_to_a_dealer_that_left_in_the_reconnection_period() {
+    let mut fixture = Fixture::new();
+    fixture.acceptor.set_reconnection_period(true);
+    let mut dealer = fixture.start_session(DEALER);
+    fixture.close_connection(dealer.connection);
+    emit_state(&mut fixture, QuoteState::Lost);
+    fixture.run_until_idle();
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    dealer.connection = fixture.open_connection();
+
+    // The server reports the end of the period only with the next input, which is the Logon.
+    fixture.acceptor.set_reconnection_period(false);
+    fixture.send_message(&mut dealer, &format!("35=A|98=0|108=30|554=token-{DEALER}"));
+
+    fixture.expect_messages(&dealer, &["35=A"]);
+}
