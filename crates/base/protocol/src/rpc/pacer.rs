@@ -2,7 +2,7 @@
 //!
 //! A reader cannot tell a silent node from a response that is still arriving. So it asks another node after a timeout,
 //! but for a smaller page, and still accepts the first response. The timeout grows only once six nodes, and so a correct
-//! one, have answered late: faulty nodes cannot raise it.
+//! one, have answered late: faulty nodes cannot raise it. Nor does a halt, since only requests that follow a late response count.
 
 use super::Query;
 use crate::limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT};
@@ -48,11 +48,18 @@ pub struct ReadPacer {
     page_bytes: u32,
     /// The latency of each node's last response, since any node last answered within `min_timeout_ms`.
     latencies_ms: [u64; SETTLEMENT_NODE_COUNT],
+    /// The arrival of the first late response in that time. An earlier request may have waited for a halt to end.
+    late_since_ms: Option<u64>,
 }
 
 impl ReadPacer {
     pub fn new(min_timeout_ms: u64) -> Self {
-        Self { min_timeout_ms, page_bytes: MAX_PAGE_BYTES, latencies_ms: Default::default() }
+        Self {
+            min_timeout_ms,
+            page_bytes: MAX_PAGE_BYTES,
+            latencies_ms: Default::default(),
+            late_since_ms: None,
+        }
     }
 
     pub fn compute_timeout_ms(&self) -> u64 {
@@ -78,8 +85,8 @@ impl ReadPacer {
     pub fn record_response(&mut self, attempt: &ReadAttempt, received_ms: u64) {
         let latency_ms = received_ms.saturating_sub(attempt.sent_ms).max(1);
         if latency_ms < self.min_timeout_ms {
-            self.latencies_ms = Default::default();
-        } else {
+            (self.latencies_ms, self.late_since_ms) = Default::default();
+        } else if attempt.sent_ms >= *self.late_since_ms.get_or_insert(received_ms) {
             self.latencies_ms[attempt.node_index] = latency_ms;
         }
         if latency_ms < attempt.timeout_ms {
@@ -100,12 +107,22 @@ mod tests {
     #[test]
     fn raise_the_timeout_only_while_six_nodes_answer_late() {
         let mut pacer = ReadPacer::new(700);
+        pacer.record_response(&pacer.start_attempt(0, 0), 5_000);
         for node_index in 0..=SETTLEMENT_FAULT_BOUND {
             assert_eq!(pacer.compute_timeout_ms(), 700);
-            pacer.record_response(&pacer.start_attempt(0, node_index), 5_000);
+            pacer.record_response(&pacer.start_attempt(5_000, node_index), 10_000);
         }
         assert_eq!(pacer.compute_timeout_ms(), 10_000);
         pacer.record_response(&pacer.start_attempt(0, 15), 699);
+        assert_eq!(pacer.compute_timeout_ms(), 700);
+    }
+
+    #[test]
+    fn keep_the_timeout_when_a_halt_ends() {
+        let mut pacer = ReadPacer::new(700);
+        for node_index in 0..SETTLEMENT_NODE_COUNT {
+            pacer.record_response(&pacer.start_attempt(700 * node_index as u64, node_index), 15_000);
+        }
         assert_eq!(pacer.compute_timeout_ms(), 700);
     }
 
