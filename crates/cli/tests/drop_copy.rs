@@ -164,3 +164,28 @@ fn refuse_an_unlisted_key_and_omit_no_trade_whose_terms_are_lost() {
         [&json!("settled"), &Value::Null]
     );
 }
+
+#[test]
+fn return_to_no_ended_day_after_a_change_of_the_time_zone() {
+    let test = TestNetwork::start();
+    // These zones are 25 hours apart, so the second always shows an earlier date.
+    for (index, zone) in ["Pacific/Kiritimati", "Pacific/Pago_Pago"].into_iter().enumerate() {
+        let file = format!("change-{index}.json");
+        test.run_vireo(&format!("change propose --output {file} change-calendar --time-zone {zone}"));
+        for key in (0..3).map(|index| format!("net/keys/operator-{index}.key")) {
+            test.run_vireo(&format!("change sign {file} --key {key} --genesis net/genesis.json --yes"));
+        }
+        test.run_vireo(&format!("change submit {file}"));
+        test.submit_order(&format!("order-{index}"), &format!("{BOND} --quantity 1000"));
+    }
+    let time: jiff::Timestamp =
+        test.read_feed("")[0]["lines"][0]["trade_time"].as_str().unwrap().parse().unwrap();
+    // The two days that had ended in the first zone, which is 14 hours ahead of UTC.
+    for date in
+        [14 - 24, 14 - 48].map(|hours| (time + jiff::SignedDuration::from_hours(hours)).strftime("%F"))
+    {
+        let result =
+            test.read_json(&format!("drop-copy export {SOURCE} --date {date} --output {date}.csv"), 0);
+        assert_eq!([&result["trade_count"], &result["has_day_ended"]], [&json!(0), &json!(true)], "{date}");
+    }
+}

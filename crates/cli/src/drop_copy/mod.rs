@@ -122,16 +122,12 @@ impl TradeSource {
     }
 
     /// Returns a height whose header satisfies `is_reached` while its parent does not, or the one after `start_header`.
-    async fn search_headers(&mut self, is_reached: impl Fn(&Market, &Header) -> bool) -> Result<u64> {
+    async fn search_headers(&mut self, is_reached: impl Fn(&Self, &Header) -> bool) -> Result<u64> {
         let mut heights = 1..self.start_header.height + 1;
         while !heights.is_empty() {
             let height = heights.start.midpoint(heights.end);
             let header = self.ledger.read_header(height).await?;
-            heights = if is_reached(&self.market, &header) {
-                heights.start..height
-            } else {
-                height + 1..heights.end
-            };
+            heights = if is_reached(self, &header) { heights.start..height } else { height + 1..heights.end };
         }
         Ok(heights.start)
     }
@@ -144,6 +140,18 @@ impl TradeSource {
         self.search_headers(|_, header| header.ledger_time_ms >= ledger_time_ms).await
     }
 
+    /// Returns the date of a block. A change to a time zone further west does not return to a day that has ended.
+    fn get_header_date(&self, header: &Header) -> Date {
+        let changes = self.ledger.get_configuration().list_changes();
+        let zone_changes = self.market.history.superseded_time_zones.iter().filter_map(|(_, time_ms)| {
+            let index = changes.partition_point(|change| change.get_header().ledger_time_ms < *time_ms);
+            Some(changes.get(index)?.get_header()).filter(|change| change.height < header.height)
+        });
+        let get_date =
+            |header: &Header| self.market.get_block_date(header.wall_time_ms, header.ledger_time_ms);
+        zone_changes.map(get_date).fold(get_date(header), Date::max)
+    }
+
     fn compute_midnight_ms(&self, date: Date) -> u64 {
         self.market.calendar.compute_unix_ms(date, 0, 0).unwrap_or(0)
     }
@@ -154,7 +162,7 @@ impl TradeSource {
             !self.market.is_behind(self.ledger.get_configuration()),
             "{argument_name} requires the market's time zone, and this directory lacks a market update; {FETCH_ADVICE}"
         );
-        let current_date = get_header_date(&self.market, &self.start_header);
+        let current_date = self.get_header_date(&self.start_header);
         if date > current_date {
             return Err(InvalidArgument::new(
                 argument_name,
@@ -188,7 +196,7 @@ impl TradeSource {
         self.renew_capability().await?;
         let selection = Selection::Trades { venue: self.arguments.venue, first_height: scanner.next_height };
         let page = self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?;
-        let trades = scanner.scan_page(&page, |header| is_selected(get_header_date(&self.market, header)));
+        let trades = scanner.scan_page(&page, |header| is_selected(self.get_header_date(header)));
         let get_period = |trade: &FinalTrade| trade.accepted_header.ledger_time_ms / PERIOD_MS;
         let (mut sorted_trades, mut terms) = (Vec::from_iter(&trades), std::collections::BTreeMap::new());
         sorted_trades.sort_by_key(|trade| get_period(trade));
@@ -218,10 +226,6 @@ impl TradeSource {
         }
         Ok(trades.into_iter().map(|trade| (trade, terms.remove(&trade.trade_tag))).collect())
     }
-}
-
-fn get_header_date(market: &Market, header: &Header) -> Date {
-    market.get_block_date(header.wall_time_ms, header.ledger_time_ms)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -265,7 +269,7 @@ async fn export_day(ExportArguments { source, date, output, format }: ExportArgu
     let mut source = TradeSource::connect(source).await?;
     let start = source.find_start_of_day("--date", date).await?;
     let boundary_height =
-        source.search_headers(|market, header| get_header_date(market, header) > date).await? - 1;
+        source.search_headers(|source, header| source.get_header_date(header) > date).await? - 1;
     let anchor = source.ledger.read_header(boundary_height.max(1)).await?;
     let end_height =
         source.estimate_height(anchor, source.compute_midnight_ms(date) + DAY_MS + SCAN_MARGIN_MS).await?;
@@ -278,7 +282,7 @@ async fn export_day(ExportArguments { source, date, output, format }: ExportArgu
         trades.iter().map(|(trade, _)| trade.accepted_header.height).fold(boundary_height, u64::max);
     create_trade_table(&source.market, source.arguments.venue, &trades).write_csv(&mut content)?;
     write_private_file(&output, &content)?;
-    let has_day_ended = get_header_date(&source.market, &source.start_header) > date;
+    let has_day_ended = source.get_header_date(&source.start_header) > date;
     let remark = if has_day_ended { "" } else { ". That day has not ended, so more trades may follow" };
     format.print_result(
         &json!({ "trade_count": trades.len(), "last_height": last_height, "has_day_ended": has_day_ended }),

@@ -212,7 +212,7 @@ pub enum UpdateError {
     )]
     AltersRecordedCoupon { id: InstrumentId, coupon_date: Date },
     #[error(
-        "the holders of the coupon of {coupon_date} of bond {id} are recorded, so the bond must mature or start its next period on that date; to move later coupon dates, set issue_date to {coupon_date} and state first_coupon_date"
+        "trades have excluded the coupon of {coupon_date} of bond {id}, so the bond must mature or start its next period on that date; to move later coupon dates, set issue_date to {coupon_date} and state first_coupon_date"
     )]
     MovesRecordedCoupon { id: InstrumentId, coupon_date: Date },
     #[error(

@@ -4,7 +4,7 @@
 //! and the bond's terms thus fix it, and an issuer cannot ask for holdings at any other. Every order in a bond signs a
 //! date bound, so it executes up to that time or not at all. No later update alters a record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_protocol::{ChangeAction, Configuration, Header};
 
@@ -31,11 +31,12 @@ pub struct CouponVersions<'a> {
     pub record: CouponRecord<'a>,
     /// The coupon under each version of the bond's terms. The first is the recorded one.
     pub versions: Vec<Coupon<'a>>,
-    /// One for each date in `versions`. An announcement under any of them covers this coupon.
-    pub announcement_names: BTreeSet<Distribution>,
-    /// Those that name no other recorded coupon. A payment under any of them counts for all.
+    /// One for each date in `versions` that names no other recorded coupon. A payment under any of them counts for all.
     pub names: BTreeSet<Distribution>,
 }
+
+/// The ledger time at which an issuer announced each distribution.
+pub type Announcements = BTreeMap<Distribution, u64>;
 
 impl Coupon<'_> {
     /// Returns the coupon on `face` minor units, rounded half up.
@@ -54,15 +55,23 @@ impl Coupon<'_> {
         Date(self.start_date.0 + jiff::Span::new().days(self.start_date.count_days_until(self.date) / 2))
     }
 
+    fn contains_midpoint_of(&self, other: &Self) -> bool {
+        (self.start_date..self.date).contains(&other.get_midpoint())
+    }
+
     /// Returns whether a correction has turned one of the two into the other.
     fn is_version_of(&self, other: &Self) -> bool {
-        let has_midpoint =
-            |outer: &Self, inner: &Self| (outer.start_date..outer.date).contains(&inner.get_midpoint());
-        let is_date_close =
-            4 * self.date.count_days_until(other.date).abs() < self.start_date.count_days_until(self.date);
-        (self.terms.coupon_frequency == other.terms.coupon_frequency || is_date_close)
-            && has_midpoint(self, other)
-            && has_midpoint(other, self)
+        self.terms.coupon_frequency == other.terms.coupon_frequency
+            && self.contains_midpoint_of(other)
+            && other.contains_midpoint_of(self)
+    }
+
+    /// Returns whether corrections have made `recorded` of this coupon, or of a part of its period.
+    fn covers_coupon(&self, recorded: &Self) -> bool {
+        let period_days = |coupon: &Self| coupon.start_date.count_days_until(coupon.date);
+        self.contains_midpoint_of(recorded)
+            || 4 * self.date.count_days_until(recorded.date).abs()
+                < period_days(self).min(period_days(recorded))
     }
 
     /// Returns whether trades under `terms` from `settlement_date` on are priced as the payment of this coupon implies.
@@ -116,11 +125,22 @@ impl Market {
             .filter_map(|(instrument, date, time_ms)| Some((instrument.get_bond_terms()?, date, time_ms)))
     }
 
+    fn get_listing_date(&self, id: &InstrumentId) -> Date {
+        let first_date = self.history.rolls.first().map_or(self.settlement_date, |roll| roll.previous_date);
+        self.history.listing_dates.get(id).copied().unwrap_or(first_date)
+    }
+
+    /// Returns the last coupon that trades have excluded. If bond `id` was listed ex-dividend, the first has no record.
+    fn find_last_detached_coupon(&self, id: &InstrumentId) -> Option<Coupon<'_>> {
+        self.list_detached_coupons(id).pop().map(|record| record.coupon).or_else(|| {
+            let ((terms, ..), date) = (self.list_bond_versions(id).next()?, self.get_listing_date(id));
+            terms.list_coupons(date).next().filter(|coupon| coupon.is_detached(date))
+        })
+    }
+
     /// Returns the coupons that have been detached since the listing of bond `id`, in order.
     fn list_detached_coupons(&self, id: &InstrumentId) -> Vec<CouponRecord<'_>> {
-        let (rolls, mut records) = (&self.history.rolls, Vec::<CouponRecord>::new());
-        let first_date = rolls.first().map_or(self.settlement_date, |roll| roll.previous_date);
-        let mut first_date = self.history.listing_dates.get(id).copied().unwrap_or(first_date);
+        let (mut first_date, mut records) = (self.get_listing_date(id), Vec::<CouponRecord>::new());
         // The start of the period that trades included under the previous version, and the ledger time at which that ended.
         let mut open_period: Option<(Date, u64)> = None;
         for (terms, last_date, end_ms) in self.list_bond_versions(id) {
@@ -199,17 +219,27 @@ impl Market {
             let versions = Vec::from_iter([record.coupon].into_iter().chain(others));
             let create_name =
                 |coupon: &Coupon| Distribution { instrument: id.clone(), coupon_date: Some(coupon.date) };
-            let announcement_names = versions.iter().map(create_name).collect();
             let own_versions =
                 versions.iter().filter(|other| other.date == record.coupon.date || !is_recorded(other.date));
             let names = BTreeSet::from_iter(own_versions.map(create_name));
-            names.contains(distribution).then_some(CouponVersions {
-                record,
-                versions,
-                announcement_names,
-                names,
-            })
+            names.contains(distribution).then_some(CouponVersions { record, versions, names })
         })
+    }
+
+    /// Returns whether one of `announcements` covers `recorded`. Each means the period that its date ended at its time.
+    pub fn is_coupon_announced(&self, recorded: &CouponVersions, announcements: &Announcements) -> bool {
+        let Some(Distribution { instrument: id, .. }) = recorded.names.first() else { return false };
+        let first_name = Distribution { instrument: id.clone(), coupon_date: None };
+        announcements.range(first_name..).take_while(|(name, _)| name.instrument == *id).any(
+            |(name, time_ms)| {
+                let terms = self.list_bond_versions(id).find(|(.., end_ms)| time_ms <= end_ms);
+                let announced = terms.and_then(|(terms, ..)| terms.find_coupon(name.coupon_date?));
+                name.coupon_date == Some(recorded.record.coupon.date)
+                    || announced.map_or(recorded.names.contains(name), |announced| {
+                        announced.covers_coupon(&recorded.record.coupon)
+                    })
+            },
+        )
     }
 
     /// Returns the other record times under which a stored ledger may hold a payment of `distribution`, and so needs the rest.
@@ -249,7 +279,7 @@ impl Market {
         for (old, new) in self.instruments.iter().zip(&next.instruments).filter(|(old, new)| old != new) {
             let Some((old_terms, terms)) = old.get_bond_terms().zip(new.get_bond_terms()) else { continue };
             let id = new.id.clone();
-            if let Some(CouponRecord { coupon, .. }) = self.list_detached_coupons(&id).pop()
+            if let Some(coupon) = self.find_last_detached_coupon(&id)
                 && coupon.is_continued_by(old_terms, self.settlement_date)
                 && !coupon.is_continued_by(terms, date)
             {
@@ -259,13 +289,6 @@ impl Market {
                 } else {
                     UpdateError::MovesRecordedCoupon { id, coupon_date }
                 });
-            }
-            // A coupon that was detached at the listing has no record, but trades have been priced without it.
-            if let Some(coupon) = old_terms.list_coupons(date).next()
-                && coupon.is_detached(self.settlement_date)
-                && terms.list_coupons(date).next().is_some_and(|next| !next.is_detached(date))
-            {
-                return Err(UpdateError::AltersRecordedCoupon { id, coupon_date: coupon.date });
             }
             if old_terms.maturity_date <= self.settlement_date && terms.maturity_date > date {
                 return Err(UpdateError::ExtendsMaturedBond(id));

@@ -32,7 +32,7 @@ pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_D
 pub use auction::*;
 pub use calendar::{Calendar, TimeZone};
 pub use change::*;
-pub use coupon_record::{Coupon, CouponRecord, CouponVersions};
+pub use coupon_record::{Announcements, Coupon, CouponRecord, CouponVersions};
 pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use day_count::DayCount;

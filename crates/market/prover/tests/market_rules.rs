@@ -294,9 +294,17 @@ fn refuse_to_attach_a_coupon_that_was_detached_at_the_listing() {
     let expected =
         UpdateError::AltersRecordedCoupon { id: parse_text("A"), coupon_date: parse_text("2027-02-15") };
     check_conflict(&market, create_change(create_bond("A", |bond| bond.ex_dividend_days = 2)), &expected);
-    let corrected =
-        create_bond("A", |bond| (bond.ex_dividend_days, bond.coupon_percent) = (3, parse_text("6")));
-    assert_eq!(market.check_update(&create_update(create_change(corrected))), Ok(()));
+    let market = apply_change(
+        &market,
+        MarketChange::RollDate {
+            previous_date: market.settlement_date,
+            settlement_date: parse_text("2027-02-15"),
+        },
+    );
+    let expected =
+        UpdateError::MovesRecordedCoupon { id: parse_text("A"), coupon_date: market.settlement_date };
+    let later_coupon = create_bond("A", |bond| bond.maturity_date = parse_text("2034-08-22"));
+    check_conflict(&market, create_change(later_coupon), &expected);
 }
 
 #[test]

@@ -213,7 +213,8 @@ pub enum IssuerReply {
     Countersigned(Signature),
     Reachable,
     Movements(Vec<Movement>),
-    Announcements(Vec<Distribution>),
+    /// Each with its ledger time.
+    Announcements(Vec<(Distribution, u64)>),
     Distributions(Vec<DistributionStatus>),
     /// The answer to a dry run: the number of deposits that the issuer does not know yet.
     Checked {

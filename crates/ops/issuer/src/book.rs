@@ -8,7 +8,7 @@ use std::{
 };
 
 use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_market::Distribution;
+use vireo_market::{Announcements, Distribution};
 use vireo_protocol::{AssetId, Header, Nullifier, PaymentEffects, PaymentKind};
 use vireo_prover::{PaymentTerms, Remittance, TermsItem};
 
@@ -77,7 +77,8 @@ pub(crate) struct Book {
     /// Each rejected withdrawal, with the ledger time of its refund.
     refunds: Vec<(Nullifier, u64)>,
     /// The announcements that also cover refunded withdrawals.
-    refund_announcements: BTreeSet<Distribution>,
+    refund_announcements: Announcements,
+    announcement_times_ms: Announcements,
     /// In ledger order.
     announcements: Vec<Distribution>,
     distributions: BTreeMap<Distribution, PaidTotals>,
@@ -132,8 +133,12 @@ impl Book {
         })
     }
 
-    pub fn are_refunds_announced(&self, names: &BTreeSet<Distribution>) -> bool {
-        !names.is_disjoint(&self.refund_announcements)
+    pub fn get_refund_announcements(&self) -> &Announcements {
+        &self.refund_announcements
+    }
+
+    pub fn get_announcements(&self) -> &Announcements {
+        &self.announcement_times_ms
     }
 
     pub fn count_refunds_and_announcements(&self) -> usize {
@@ -214,7 +219,7 @@ impl Book {
             self.decisions.insert(*withdrawal, (*is_approved, reference.clone()));
         }
         if let Some(Remittance::AnnouncementWithRefunds(distribution)) = &terms.remittance {
-            self.refund_announcements.insert(distribution.clone());
+            self.refund_announcements.insert(distribution.clone(), header.ledger_time_ms);
         }
         match terms.remittance {
             Some(Remittance::Decision { withdrawal, is_approved: true, .. }) => {
@@ -230,6 +235,7 @@ impl Book {
                 | Remittance::AnnouncementWithRefunds(ref distribution),
             ) => {
                 self.announcements.push(distribution.clone());
+                self.announcement_times_ms.insert(distribution.clone(), header.ledger_time_ms);
                 self.distributions.entry(distribution.clone()).or_default();
             }
             Some(

@@ -65,8 +65,12 @@ impl Admission<'_> {
 
     /// Returns `None` if the coupon is not announced.
     fn find_paid_totals(&self, recorded: &CouponVersions) -> Option<PaidTotals> {
-        self.book.find_distribution(&recorded.announcement_names)?;
-        Some(self.book.find_distribution(&recorded.names).unwrap_or_default())
+        (self.signer.market.is_coupon_announced(recorded, self.book.get_announcements()))
+            .then(|| self.book.find_distribution(&recorded.names).unwrap_or_default())
+    }
+
+    fn are_refunds_announced(&self, recorded: &CouponVersions) -> bool {
+        self.signer.market.is_coupon_announced(recorded, self.book.get_refund_announcements())
     }
 
     /// Returns the announcement of `distribution`. A redemption also announces the last coupon, if it has holders.
@@ -201,7 +205,7 @@ impl Admission<'_> {
         let is_due = signer.configuration.issuers[bond.asset.get_issuer_index()] == *caller
             && distribution.coupon_date == Some(recorded.record.coupon.date)
             && claim.record_time_ms == record_time_ms
-            && self.book.are_refunds_announced(&recorded.announcement_names)
+            && self.are_refunds_announced(&recorded)
             && coupon.date <= signer.market.settlement_date;
         (is_due && !self.is_deposit_known(&tag)).then_some(())?;
         let payout = PayoutDraft {
@@ -218,8 +222,7 @@ impl Admission<'_> {
         let key = self.signer.compute_deposit_nullifier(&self.derive_refund_tag(claim));
         self.book.find_operation(&key).is_some()
             || self.find_recorded_coupon(&claim.distribution).is_some_and(|recorded| {
-                self.find_paid_totals(&recorded).is_some()
-                    && !self.book.are_refunds_announced(&recorded.announcement_names)
+                self.find_paid_totals(&recorded).is_some() && !self.are_refunds_announced(&recorded)
             })
     }
 
@@ -265,8 +268,10 @@ impl Admission<'_> {
         let mut listed_dates = BTreeSet::new();
         let create_status = |announced: &Distribution| {
             let (coupon_date, paid, unpaid_face);
-            if let Some(recorded) = self.find_recorded_coupon(announced) {
-                paid = self.find_paid_totals(&recorded)?;
+            if let Some(recorded) = self.find_recorded_coupon(announced)
+                && let Some(totals) = self.find_paid_totals(&recorded)
+            {
+                paid = totals;
                 let (record_time_ms, coupon) = select_basis(&recorded, &paid);
                 let face = self.compute_recorded_face(&bond.asset, record_time_ms);
                 (coupon_date, unpaid_face) =

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{PublicKey, Secret, Signature};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
-use vireo_market::{MAX_AMOUNT, Market};
+use vireo_market::{Distribution, MAX_AMOUNT, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{
     BondChange, Configuration, EncodedSubmission, Event, Header, PaymentAuthorization, PaymentKind, Receipt,
@@ -231,7 +231,10 @@ impl IssuerCore {
                     .list_announcements()
                     .iter()
                     .skip(usize::try_from(first_index).unwrap_or(usize::MAX));
-                IssuerReply::Announcements(announcements.take(MAX_ANNOUNCEMENTS_PER_CALL).cloned().collect())
+                let add_time = |name: &Distribution| (name.clone(), self.book.get_announcements()[name]);
+                IssuerReply::Announcements(
+                    announcements.take(MAX_ANNOUNCEMENTS_PER_CALL).map(add_time).collect(),
+                )
             }
             (IssuerCall::ClaimRefundCoupons(claims), _) if is_issuer => {
                 IssuerReply::RefundClaimsClosed(self.accept_refund_claims(&caller.0, claims))

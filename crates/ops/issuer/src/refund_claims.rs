@@ -2,10 +2,10 @@
 //!
 //! As from a gateway, that issuer learns an amount only after it has announced the coupon.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use vireo_crypto::PublicKey;
-use vireo_market::Distribution;
+use vireo_market::{Announcements, Distribution};
 use vireo_protocol::{Nullifier, wire::Outbox};
 
 use crate::{
@@ -18,7 +18,7 @@ const MAX_ANNOUNCEMENTS_PER_ISSUER: usize = 1 << 20;
 
 #[derive(Default)]
 struct CashIssuer {
-    announcements: BTreeSet<Distribution>,
+    announcements: Announcements,
     /// By withdrawal and coupon. `None` once the claim is closed.
     claims: BTreeMap<(Nullifier, Distribution), Option<RefundClaim>>,
 }
@@ -63,7 +63,7 @@ impl RefundClaims {
                     .extend(page.into_iter().take(MAX_ANNOUNCEMENTS_PER_ISSUER - announcements.len()));
                 let is_announced = |claim: &&RefundClaim| {
                     (signer.market.find_recorded_coupon(&signer.configuration, &claim.distribution))
-                        .is_some_and(|recorded| !recorded.announcement_names.is_disjoint(announcements))
+                        .is_some_and(|recorded| signer.market.is_coupon_announced(&recorded, announcements))
                 };
                 let claims = Vec::from_iter(claims.values().flatten().filter(is_announced).cloned());
                 for chunk in claims.chunks(MAX_CLAIMS_PER_CALL) {

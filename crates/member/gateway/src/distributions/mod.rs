@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{PublicKey, Signature};
 use vireo_issuer::api::{IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
-use vireo_market::{CouponRecord, Distribution, Request, list_market_commitments};
+use vireo_market::{Announcements, CouponRecord, Distribution, Request, list_market_commitments};
 use vireo_protocol::{DateBound, Receipt};
 
 pub(crate) use self::entitlements::Entitlements;
@@ -34,7 +34,7 @@ pub(crate) struct Distributions {
     /// The market's sequence and the configuration's change count for which `recorded_coupons` is complete.
     recorded_version: Option<(u64, u32)>,
     /// By issuer.
-    announcements: BTreeMap<PublicKey, BTreeSet<Distribution>>,
+    announcements: BTreeMap<PublicKey, Announcements>,
     /// The encoded size of the events in all accounts' wallet histories.
     history_byte_count: usize,
     /// Replaces [`MAX_HISTORY_BYTES`].
@@ -77,11 +77,11 @@ fn index_recorded_coupons(
     coupons
 }
 
-/// Returns whether the coupon is due, and is among `announcements` under any date that it has had.
-fn is_payable(context: &Context, announcements: &BTreeSet<Distribution>, coupon: &Distribution) -> bool {
+/// Returns whether the coupon is due, and one of `announcements` covers it.
+fn is_payable(context: &Context, announcements: &Announcements, coupon: &Distribution) -> bool {
     coupon.coupon_date <= Some(context.market.settlement_date)
         && (context.market.find_recorded_coupon(&context.configuration, coupon))
-            .is_some_and(|recorded| !recorded.announcement_names.is_disjoint(announcements))
+            .is_some_and(|recorded| context.market.is_coupon_announced(&recorded, announcements))
 }
 
 /// No call needs a request id, since a reply states what it answers.
@@ -199,7 +199,7 @@ impl Distributions {
         context: &mut Context,
         payments: &mut Payments,
         issuer: PublicKey,
-        page: Vec<Distribution>,
+        page: Vec<(Distribution, u64)>,
     ) {
         let Some(issuer_index) = context.configuration.issuers.iter().position(|key| *key == issuer) else {
             return;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_market::{Distribution, Instrument};
+use vireo_market::{Announcements, Distribution, Instrument};
 use vireo_protocol::{AssetId, Event, Nullifier};
 
 use crate::{accounts::AccountIndex, context::Context, payments::Payments};
@@ -79,7 +79,7 @@ impl Redemptions {
         context: &mut Context,
         payments: &mut Payments,
         issuer_index: usize,
-        announcements: &BTreeSet<Distribution>,
+        announcements: &Announcements,
     ) {
         let is_running = |payments: &Payments, operation: &Option<Nullifier>| {
             operation.is_some_and(|nullifier| payments.has_operation(&nullifier))
@@ -90,8 +90,10 @@ impl Redemptions {
             if running_count < MAX_CONCURRENT_REDEMPTIONS
                 && asset.get_issuer_index() == issuer_index
                 && !is_running(payments, operation)
-                && let Some(distribution) =
-                    self.matured_bonds.get(&asset).filter(|distribution| announcements.contains(distribution))
+                && let Some(distribution) = self
+                    .matured_bonds
+                    .get(&asset)
+                    .filter(|distribution| announcements.contains_key(distribution))
             {
                 *operation = payments.start_redemption(context, account, asset, distribution.to_string());
                 running_count += usize::from(operation.is_some());

@@ -770,6 +770,37 @@ fn pay_both_parts_of_an_announced_period_to_a_holder_that_claims_late() {
 }
 
 #[test]
+fn pay_only_the_announced_part_of_a_period_that_was_split_earlier() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| {
+        (bond.maturity_date, bond.penultimate_coupon_date) =
+            ("2027-02-22".parse().unwrap(), "2026-08-15".parse().ok());
+    });
+    correct_bond(&mut fixture, add_short_last_period);
+    announce_dated_coupon(&mut fixture, "2027-02-22");
+    for date in [COUPON_DATE, "2027-02-22"] {
+        roll_date(&mut fixture, date);
+        fixture.run_for(15_000);
+    }
+
+    check_dealer_cash(&mut fixture, [compute_last_coupon(10); 2]);
+}
+
+#[test]
+fn pay_an_announced_coupon_of_a_seasoned_bond_that_becomes_quarterly() {
+    let mut fixture = create_fixture(1);
+    announce_coupon(&mut fixture);
+    correct_bond(&mut fixture, |bond| {
+        (bond.coupon_frequency, bond.maturity_date) =
+            (CouponFrequency::Quarterly, "2034-08-16".parse().unwrap());
+    });
+    roll_date(&mut fixture, "2027-02-16");
+
+    // Both quarters are paid. The correction itself records the first.
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
+}
+
+#[test]
 fn record_no_coupon_before_its_period_has_started() {
     let mut fixture = create_fixture(1);
     correct_bond(&mut fixture, |bond| {
