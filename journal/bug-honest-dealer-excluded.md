@@ -14,8 +14,8 @@ the outcome of its order's earlier match, because the client's gateway may read 
 - Reserving existing notes: earlier quotes may be signed on them.
 - Splitting a single note at its first lease (built). Nine existing tests failed, two of them of privacy.
 
-**Cost.** A split for each asset of a repeated quote, whose time was not measured. A modified gateway can now fail the first match of every order without
-being excluded. A dealer whose notes never exist is excluded after 4 refusals instead of 5.
+**Cost.** A split for each asset of a repeated quote, whose time was not measured. A modified gateway could fail the first match of every order without
+being excluded, which [a later fix](bug-unfunded-first-quotes-unpenalized.md) limits. A dealer whose notes never exist is excluded after 4 refusals instead of 5.
 
 **Open.** Two overlapping orders on a single note still collide, which costs one auction and not the price.
 

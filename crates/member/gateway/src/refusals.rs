@@ -26,7 +26,8 @@ const DEBT_LIFETIME_MS: u64 = 3_600_000;
 struct AccountHistory {
     has_traded: bool,
     debt: u32,
-    /// The most that the current burst can raise `debt` to.
+    /// `debt` at the start of the current burst, and what the burst's gravest refusal may add to that.
+    initial_debt: u32,
     burst_debt: u32,
     burst_end_ms: u64,
     exclusion_end_ms: u64,
@@ -64,7 +65,7 @@ impl<K: Eq + Hash> RefusalHistory<K> {
         self.add_debt(now_ms, key, BURST_DEBT)
     }
 
-    /// Like [`Self::record_refusal`], and also counts the uncounted refusal that this one repeats.
+    /// Like [`Self::record_refusal`], and also counts the refusal that this one repeats.
     pub fn record_repeated_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
         self.add_debt(now_ms, key, 2 * BURST_DEBT)
     }
@@ -79,9 +80,11 @@ impl<K: Eq + Hash> RefusalHistory<K> {
             exclusion_ms = (history.debt.checked_sub(max_debt))
                 .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
             history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
-            (history.burst_debt, history.burst_end_ms) = (history.debt + debt, now_ms + BURST_MS);
+            (history.initial_debt, history.burst_debt) = (history.debt, 0);
+            history.burst_end_ms = now_ms + BURST_MS;
         }
-        history.debt = history.burst_debt.min(history.debt + debt);
+        history.burst_debt = history.burst_debt.max(debt);
+        history.debt = (history.initial_debt + history.burst_debt).min(history.debt + debt);
         exclusion_ms
     }
 }

@@ -4,6 +4,7 @@
 
 mod assertion;
 mod capability;
+mod collision;
 mod holding;
 mod pacer;
 mod public;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
-pub use self::{assertion::*, capability::*, holding::*, pacer::*, public::*};
+pub use self::{assertion::*, capability::*, collision::*, holding::*, pacer::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
@@ -96,6 +97,8 @@ pub enum Query {
         first_height: u64,
         max_bytes: u32,
     },
+    /// Whether the dealer of a refused trade has spent the missing notes shortly before.
+    Collision(CollisionQuery),
 }
 
 impl Query {
@@ -123,6 +126,7 @@ impl Query {
             | Self::Locate(_)
             | Self::Confirm(_)
             | Self::Holdings(_)
+            | Self::Collision(_)
             | Self::Notes(_) => ReadResult::Unavailable,
         }
     }
@@ -243,6 +247,8 @@ pub enum ReadResult {
     Holdings(Vec<vireo_crypto::Signature>),
     /// The node's uncertified word on whether each note is unspent.
     Notes(Vec<bool>),
+    /// Unproven: `false` counts only from six nodes.
+    Collision(bool),
 }
 
 impl ReadResult {

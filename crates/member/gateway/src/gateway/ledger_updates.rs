@@ -22,6 +22,7 @@ use crate::{
 
 impl GatewayCore {
     pub(super) fn queue_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
+        self.orders.penalize_unfunded_dealers(&mut self.context);
         for update in updates {
             match update {
                 LedgerUpdate::Configuration(_) => self.apply_configuration(),
@@ -167,7 +168,13 @@ impl GatewayCore {
                 }
             }
             Event::InstructionRefused { reference, attempt, refusal } if reference.client == own_key => {
-                orders.handle_ledger_refusal(context, &reference, attempt, refusal);
+                orders.handle_ledger_refusal(
+                    context,
+                    &reference,
+                    attempt,
+                    refusal,
+                    receipt.get_header().height,
+                );
             }
             Event::InstructionRefused { reference, attempt, refusal } => {
                 dealers.handle_ledger_refusal(context, &reference, attempt, refusal, account);

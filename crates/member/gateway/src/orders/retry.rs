@@ -2,7 +2,7 @@
 
 use vireo_crypto::PublicKey;
 use vireo_market::Unmatched;
-use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference};
+use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference, rpc::CollisionQuery};
 
 use super::{
     OpenOrder, Orders, Phase,
@@ -20,6 +20,8 @@ use crate::{
 /// Replaces [`MIN_SPOILED_ATTEMPTS`] while the order has the time: for expiries, and for the refusals of a dealer that
 /// has traded through this gateway since it started.
 const MAX_SPOILED_ATTEMPTS: u64 = 6;
+/// How far a correct dealer's gateway can trail the ledger when it selects notes.
+const MAX_DEALER_LAG_MS: u64 = 5_000;
 const MAX_INVALID_OUTCOMES: u32 = 3;
 /// How often an auction without a trade is repeated because its venue was disrupted.
 const MAX_DISRUPTED_RETRIES: u32 = 2;
@@ -107,14 +109,27 @@ impl RetryHistory {
     }
 }
 
+fn log_exclusion(dealer: PublicKey, exclusion_ms: Option<u64>) {
+    if let Some(exclusion_ms) = exclusion_ms {
+        tracing::warn!(%dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
+    }
+}
+
 impl Orders {
-    /// Handles the ledger's refusal of an instruction for attempt number `attempt`.
+    pub fn penalize_unfunded_dealers(&mut self, context: &mut Context) {
+        for dealer in context.ledger.take_unfunded_dealers() {
+            log_exclusion(dealer, self.dealer_refusals.record_refusal(context.now_ms, dealer));
+        }
+    }
+
+    /// Handles the ledger's refusal of an instruction for attempt number `attempt`, in the block at `height`.
     pub fn handle_ledger_refusal(
         &mut self,
         context: &mut Context,
         trade: &TradeReference,
         attempt: u16,
         refusal: Refusal,
+        height: u64,
     ) {
         let nullifier = trade.nullifier;
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
@@ -122,18 +137,22 @@ impl Orders {
             // The trade that consumed the nullifier precedes this event, and would have ended an open order.
             return self.finish_order(context, nullifier, Failure::Duplicate);
         }
-        if !matches!(&order.phase, Phase::Attempting(current) if current.order.get_authorization().attempt == attempt)
-        {
-            return;
-        }
+        let sent_ms = match &order.phase {
+            Phase::Attempting(current) if current.order.get_authorization().attempt == attempt => {
+                current.sent_ms
+            }
+            _ => return,
+        };
         // Another client's trade can spend the notes of a first quote, but not the exclusive notes of a repeated one.
-        if refusal == Refusal::DealerInputSpent
-            && order.history.repeated_quote.replace((trade.dealer, attempt + 1))
-                == Some((trade.dealer, attempt))
-            && let Some(exclusion_ms) =
-                self.dealer_refusals.record_repeated_refusal(context.now_ms, trade.dealer)
-        {
-            tracing::warn!(dealer = %trade.dealer, exclusion_ms, "leaving out a dealer whose quotes the ledger refuses");
+        if refusal == Refusal::DealerInputSpent {
+            let &TradeReference { client, dealer, trade_digest, .. } = trade;
+            if order.history.repeated_quote.replace((dealer, attempt + 1)) == Some((dealer, attempt)) {
+                log_exclusion(dealer, self.dealer_refusals.record_repeated_refusal(context.now_ms, dealer));
+            } else {
+                let max_age_ms = context.now_ms - sent_ms + MAX_DEALER_LAG_MS;
+                let query = CollisionQuery { client, height, trade_digest, max_age_ms };
+                context.ledger.query_collision(dealer, query, &mut context.effects.outbox);
+            }
         }
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.record_spoiled_attempt(

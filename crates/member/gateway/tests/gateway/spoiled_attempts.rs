@@ -1,7 +1,7 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
 mod best_quote;
-mod known_issues;
+mod missing_notes;
 mod penalties;
 mod withheld_batches;
 

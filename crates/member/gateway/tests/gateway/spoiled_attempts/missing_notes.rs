@@ -1,0 +1,109 @@
+//! A refused first quote counts against its dealer unless the dealer held its notes during the auction.
+
+use std::{cell::RefCell, rc::Rc};
+
+use vireo_protocol::{
+    Mode, PaymentKind, Submission,
+    limits::SETTLEMENT_FAULT_BOUND,
+    rpc::{LedgerResponse, ReadResult},
+    wire::Envelope,
+};
+use vireo_prover::{
+    PaymentDraft, PayoutDraft, create_payment,
+    testing::{BOND_ID, derive_test_keys},
+};
+
+use super::spoil_quotes;
+use crate::fixture::*;
+
+#[test]
+fn exclude_a_dealer_that_fails_the_first_match_of_every_order() {
+    let mut fixture = Fixture::new_funded(6);
+    for index in 0..12 {
+        spoil_quotes(&mut fixture, 1);
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+        fixture.run_for(2_500);
+    }
+
+    assert!(fixture.count_refusals() < 12, "the dealer fails every first match");
+}
+
+#[test]
+fn exclude_a_dealer_that_signs_each_first_quote_on_a_note_that_it_spent_long_before() {
+    let mut fixture = Fixture::new_funded(6);
+    let spent_inputs = Rc::new(RefCell::new(None));
+    for index in 0..13 {
+        let (spent_inputs, mut is_first_quote) = (spent_inputs.clone(), true);
+        fixture.change_quotes(DEALERS[1], move |quote| {
+            let inputs = (quote.authorization.body.inputs.clone(), quote.terms.funding.clone());
+            if std::mem::take(&mut is_first_quote) {
+                (quote.authorization.body.inputs, quote.terms.funding) =
+                    spent_inputs.borrow_mut().get_or_insert(inputs).clone();
+            }
+        });
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+        fixture.run_for(if index == 0 { 12_000 } else { 2_500 });
+    }
+
+    assert!((1..12).contains(&fixture.count_refusals()), "the dealer fails every first match");
+}
+
+#[test]
+fn keep_asking_a_dealer_whose_collisions_five_settlement_nodes_deny() {
+    let mut fixture = Fixture::new_funded(1);
+    let liars = fixture.network.configuration.settlement_nodes[..SETTLEMENT_FAULT_BOUND].to_vec();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let Ok(LedgerResponse::Read { request_id, result: ReadResult::Collision(_) }) = envelope.decode()
+            && liars.contains(sender)
+        {
+            let result = ReadResult::Collision(false);
+            *envelope = Envelope::new(envelope.peer, &LedgerResponse::Read { request_id, result });
+        }
+        true
+    });
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);
+    fixture.prices.remove(DEALERS[0]);
+
+    for round in 0..10 {
+        for index in 0..2 {
+            fixture.start_order(&create_order(&format!("{round}-{index}"), 6 * MILLION, Mode::Proven));
+        }
+        fixture.run_for(3_000);
+        fixture.deposit_notes(DEALERS[1], BOND_ID, &[6 * MILLION]);
+    }
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (10, 10));
+}
+
+#[test]
+#[should_panic(expected = "the dealer fails every first match")]
+fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
+    let mut fixture = Fixture::new_funded(6);
+    fixture.prices.remove(DEALERS[0]);
+    for index in 0..12 {
+        let (keys, asset) = (derive_test_keys(DEALERS[1]), fixture.network.get_asset_id(BOND_ID));
+        let funding = fixture.network.create_funding(DEALERS[1], vec![(asset, MILLION)]);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        let mut notes = Some((funding.get_inputs().to_vec(), funding.get_totals().to_vec()));
+        fixture.change_quotes(DEALERS[1], move |quote| {
+            if let Some((inputs, totals)) = notes.take() {
+                (quote.authorization.body.inputs, quote.terms.funding) = (inputs, totals);
+            }
+        });
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+        fixture.run_for(500);
+        let draft = PaymentDraft {
+            kind: PaymentKind::Transfer,
+            payment_tag: vireo_crypto::Digest([index; 32]),
+            funding,
+            payouts: vec![PayoutDraft { payee: keys.address, amounts: vec![(asset, MILLION)] }],
+            expiry_ms: 600_000,
+        };
+        let network = &mut fixture.network;
+        let split = create_payment(&keys, &network.configuration, draft, &mut network.rng).unwrap();
+        fixture.committee.submit(&Submission::Payment(split));
+        fixture.run_for(2_500);
+    }
+
+    assert!(fixture.count_refusals() < 12, "the dealer fails every first match");
+}
