@@ -167,6 +167,11 @@ impl GatewayCore {
                 self.context.replicas.client.handle_response(self.context.now_ms, &envelope.peer, response)
             }),
             Channel::ToMember => self.handle_venue_message(envelope),
+            Channel::ToVenue => envelope.decode().map(|message| {
+                if let ToVenue::FetchDecisions { claims } = message {
+                    self.watcher.serve_decisions(&mut self.context, envelope.peer, &claims);
+                }
+            }),
             Channel::IssuerResponse => (envelope.decode()).map(|response| match response {
                 IssuerResponse { result: Ok(IssuerReply::Announcements(page)), .. } => self
                     .distributions
@@ -182,7 +187,12 @@ impl GatewayCore {
 
     fn handle_venue_message(&mut self, envelope: &Envelope) -> Result<(), vireo_protocol::wire::DecodeError> {
         let Self { context, orders, dealers, watcher, .. } = self;
-        let Some(sender) = context.venues.find_node(&envelope.peer) else { return Ok(()) };
+        let Some(sender) = context.venues.find_node(&envelope.peer) else {
+            if let ToMember::Matched { certificate, notices } = envelope.decode()? {
+                watcher.add_counterparty_notice(context, envelope.peer, certificate, notices);
+            }
+            return Ok(());
+        };
         match envelope.decode()? {
             ToMember::Acknowledgement { round, credit } => {
                 context.venues.handle_acknowledgement(context.now_ms, sender, round, credit)

@@ -6,6 +6,7 @@
 //! A venue that does not answer may only be restarting, and a failed challenge costs a bond. So a decision is fetched
 //! in every check, and its claim is challenged only when the remaining ledger time requires it.
 
+mod counterparties;
 mod defence;
 mod missing_notices;
 mod notices;
@@ -19,17 +20,18 @@ use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::messages::{SealedNotice, ToVenue};
 use vireo_protocol::{
     ChallengeBatch, DecisionCertificate, Event, INCLUSION_MARGIN_MS, Nullifier, Parameters, Signed,
-    Submission, VenueId, check_count,
+    Submission, TradeReference, VenueId, check_count,
     limits::{DECISION_QUORUM, MAX_CHALLENGES_PER_BATCH},
 };
 use vireo_prover::is_notice_within_limits;
 use vireo_runtime::Priority;
 
-pub(crate) use self::{defence::NoticeLookup, notices::Notice};
 use self::{
+    counterparties::{Backing, COUNTERPARTY_INDEX, find_counterparty_gateway},
     defence::OwnClaims,
     notices::{EarlyNotices, verify_notices},
 };
+pub(crate) use self::{defence::NoticeLookup, notices::Notice};
 use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT},
     api::{ApiError, ErrorCode, Reply},
@@ -49,6 +51,8 @@ const MIN_URGENT_FETCH_COUNT: u32 = 2;
 /// Liars can make one correct leader's view end without a block. That takes ledger time only if `max_time_step_ms`
 /// exceeds its default. See `journal/settlement-node.md`.
 const SKIPPED_VIEW_MARGIN_MS: u64 = 1_000;
+/// The other party's gateway is asked from this long before a challenge. Its notice lacks the client's quotes.
+const COUNTERPARTY_LEAD_MS: u64 = 2_000;
 const MAX_FETCHES_PER_CHECK: usize = 16_384;
 const MAX_CLAIMS_PER_FETCH: usize = 1_024;
 /// A challenge that is not on the ledger is repeated after this many checks.
@@ -68,6 +72,8 @@ pub(crate) struct Claim {
 
 struct WatchedClaim {
     claim: Claim,
+    /// `None` for a claim from a checkpoint.
+    reference: Option<TradeReference>,
     /// At most one from each member. They are never evicted.
     notices: Vec<Notice>,
     /// The ledger time that remained of the window when a check first looked for its notices.
@@ -79,22 +85,31 @@ struct WatchedClaim {
     challenge_age: u32,
 }
 
+fn is_well_formed(certificate: &DecisionCertificate, sealed: &SealedNotice) -> bool {
+    certificate.signatures.len() == DECISION_QUORUM && is_notice_within_limits(sealed)
+}
+
 impl WatchedClaim {
+    fn add_notice(&mut self, notice: Notice) {
+        self.notices.retain(|earlier| earlier.sender_index != notice.sender_index);
+        self.notices.push(notice);
+    }
+
     /// The second half of a long window is kept as a reserve against an outage of this gateway.
     ///
     /// A gateway that was down finds claims late. A venue that is silent then, because it is down or overloaded, gets
     /// half of what remains. A quorum's denials end that wait, since they include a correct signer of any certificate.
-    fn is_challenge_due(&self, ledger_time_ms: u64, parameters: &Parameters) -> bool {
+    fn is_challenge_due(&self, ledger_time_ms: u64, fetch_count: u32, parameters: &Parameters) -> bool {
         let remaining_ms = self.claim.challenge_deadline_ms.saturating_sub(ledger_time_ms);
         if remaining_ms <= parameters.challenge_window_ms / 2 {
             let has_waited =
                 self.initial_remaining_ms.is_some_and(|initial_ms| remaining_ms <= initial_ms / 2);
             let is_denied = self.denying_members.count_ones() as usize >= DECISION_QUORUM;
-            (has_waited || is_denied) && self.fetch_count >= MIN_URGENT_FETCH_COUNT
+            (has_waited || is_denied) && fetch_count >= MIN_URGENT_FETCH_COUNT
         } else {
             let has_long_steps = parameters.max_time_step_ms > Parameters::default().max_time_step_ms;
             let margin_ms = INCLUSION_MARGIN_MS + if has_long_steps { SKIPPED_VIEW_MARGIN_MS } else { 0 };
-            remaining_ms <= margin_ms && self.fetch_count >= MIN_FETCH_COUNT
+            remaining_ms <= margin_ms && fetch_count >= MIN_FETCH_COUNT
         }
     }
 }
@@ -107,6 +122,8 @@ pub(crate) struct Watcher {
     /// The nullifier of each of `claims`, by venue and trade digest.
     claim_index: HashMap<(VenueId, Digest), Nullifier>,
     early_notices: EarlyNotices,
+    /// The verified decisions of the claims that are still pending and unchallenged.
+    backings: HashMap<Nullifier, Backing>,
     pub own_claims: OwnClaims,
     pub missing_notices: missing_notices::MissingNotices,
     /// `None` while a check is in progress, or while there is no claim.
@@ -192,6 +209,8 @@ impl Watcher {
                     effects.reference.nullifier,
                     Claim { trade_digest, venue, challenge_deadline_ms },
                 );
+                let watched = self.claims.entry(effects.reference.nullifier);
+                watched.and_modify(|watched| watched.reference = Some(effects.reference));
             }
             Event::ClaimChallenged { reference, .. }
             | Event::ClaimDefended { reference, .. }
@@ -207,6 +226,7 @@ impl Watcher {
             self.claims.entry(nullifier).or_insert_with(|| WatchedClaim {
                 notices: self.early_notices.take_notices(claim.venue, &claim.trade_digest),
                 claim,
+                reference: None,
                 initial_remaining_ms: None,
                 fetch_count: 0,
                 denying_members: 0,
@@ -217,6 +237,7 @@ impl Watcher {
 
     /// Stops watching a claim that is challenged or final.
     pub fn remove_claim(&mut self, nullifier: &Nullifier) {
+        self.backings.remove(nullifier);
         if let Some(WatchedClaim { claim, notices, .. }) = self.claims.remove(nullifier) {
             notices.into_iter().for_each(|notice| self.own_claims.add_notice(nullifier, notice));
             self.claim_index.remove(&(claim.venue, claim.trade_digest));
@@ -230,19 +251,13 @@ impl Watcher {
         certificate: &Arc<DecisionCertificate>,
         sealed: SealedNotice,
     ) {
-        let is_well_formed = certificate.venue == sender.venue
-            && certificate.signatures.len() == DECISION_QUORUM
-            && is_notice_within_limits(&sealed);
-        if !is_well_formed {
+        if certificate.venue != sender.venue || !is_well_formed(certificate, &sealed) {
             return;
         }
         let notice = Notice { sender_index: sender.index, certificate: certificate.clone(), sealed };
         let nullifier = self.claim_index.get(&(sender.venue, notice.get_trade_digest()));
         match nullifier.and_then(|nullifier| self.claims.get_mut(nullifier)) {
-            Some(watched) => {
-                watched.notices.retain(|earlier| earlier.sender_index != sender.index);
-                watched.notices.push(notice);
-            }
+            Some(watched) => watched.add_notice(notice),
             None => self.early_notices.insert_notice(now_ms, notice),
         }
     }
@@ -282,8 +297,12 @@ impl Watcher {
     fn record_backed_claims(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
         let mut backed_claims = Vec::new();
         for (nullifier, notice) in verified {
-            backed_claims.extend(self.claims.contains_key(&nullifier).then_some(nullifier));
-            self.remove_claim(&nullifier);
+            if let Some(&WatchedClaim { reference, .. }) = self.claims.get(&nullifier) {
+                backed_claims.push(nullifier);
+                self.remove_claim(&nullifier);
+                self.backings
+                    .extend(reference.map(|reference| (nullifier, Backing::new(reference, &notice))));
+            }
             self.own_claims.add_notice(&nullifier, notice);
         }
         if !backed_claims.is_empty() {
@@ -296,8 +315,9 @@ impl Watcher {
     pub fn finish_check(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
         self.is_verifying = false;
         let ledger_time_ms = context.estimate_ledger_time_ms();
-        for (_, notice) in verified.iter().filter(|(nullifier, _)| self.own_claims.contains_claim(nullifier))
-        {
+        for (_, notice) in verified.iter().filter(|(nullifier, notice)| {
+            notice.sender_index != COUNTERPARTY_INDEX && self.own_claims.contains_claim(nullifier)
+        }) {
             context.auctions.record_claim_notice(ledger_time_ms, &notice.certificate, &notice.sealed);
         }
         self.record_backed_claims(context, verified);
@@ -308,7 +328,11 @@ impl Watcher {
             if watched.fetch_count > 0 {
                 self.own_claims.request_search(nullifier);
             }
-            if watched.is_challenge_due(ledger_time_ms, &context.configuration.parameters) {
+            if watched.is_challenge_due(
+                ledger_time_ms,
+                watched.fetch_count,
+                &context.configuration.parameters,
+            ) {
                 challenges.extend(
                     watched.challenge_age.is_multiple_of(CHALLENGE_REPEAT_CHECKS).then_some(**nullifier),
                 );
@@ -317,10 +341,29 @@ impl Watcher {
         }
         // A challenge requires fetches, so the claims with the fewest have priority.
         unbacked.sort_by_key(|(_, watched)| watched.fetch_count);
-        let mut fetches = BTreeMap::<_, Vec<_>>::new();
+        let (mut fetches, mut counterparty_fetches) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (&nullifier, watched) in unbacked.into_iter().take(MAX_FETCHES_PER_CHECK) {
             fetches.entry(watched.claim.venue).or_default().push((nullifier, watched.claim.trade_digest));
             watched.fetch_count += 1;
+            let parameters = &context.configuration.parameters;
+            if watched.is_challenge_due(
+                ledger_time_ms + COUNTERPARTY_LEAD_MS,
+                watched.fetch_count + 1,
+                parameters,
+            ) && let Some(gateway) =
+                watched.reference.and_then(|reference| find_counterparty_gateway(context, &reference))
+            {
+                counterparty_fetches
+                    .entry(gateway)
+                    .or_default()
+                    .push((nullifier, watched.claim.trade_digest));
+            }
+        }
+        for (gateway, claims) in counterparty_fetches {
+            for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {
+                context.effects.outbox.send(gateway, &ToVenue::FetchDecisions { claims: claims.to_vec() });
+            }
         }
         for (venue, claims) in fetches {
             for claims in claims.chunks(MAX_CLAIMS_PER_FETCH) {

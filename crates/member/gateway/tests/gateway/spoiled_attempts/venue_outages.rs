@@ -1,0 +1,67 @@
+//! A venue's outage causes no challenge of an honest claim while one party has its certified decision.
+
+use vireo_market::messages::{ToMember, ToVenue};
+use vireo_protocol::{Event, Mode, wire::Envelope};
+
+use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+
+/// Returns a fixture with a pending claim whose notice has not reached the gateways of `members`, and no running venue.
+fn create_claim(members: &[&str]) -> Fixture {
+    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    let gateways: Vec<_> = members.iter().map(|member| get_gateway(member)).collect();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        !gateways.contains(&envelope.peer) || !matches!(envelope.decode(), Ok(ToMember::Matched { .. }))
+    });
+    fixture.start_order(&create_order("a", MILLION, Mode::Optimistic));
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    let venues = fixture.network.configuration.venues.iter();
+    for node in venues.flat_map(|venue| [venue.decision_nodes, venue.instruction_nodes].concat()) {
+        fixture.simulation.crash_node(node);
+    }
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture
+}
+
+#[track_caller]
+fn check_claim_is_unchallenged(members: &[&str]) {
+    let mut fixture = create_claim(members);
+
+    fixture.run_for(21_000);
+
+    let challenge_count = fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. }));
+    assert_eq!(challenge_count, 0, "an honest claim is challenged");
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn challenge_no_claim_of_a_stopped_venue_whose_decision_the_other_party_has() {
+    [CLIENT, DEALERS[1]].iter().for_each(|member| check_claim_is_unchallenged(&[member]));
+}
+
+#[test]
+#[should_panic(expected = "an honest claim is challenged")]
+fn challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has() {
+    check_claim_is_unchallenged(&[CLIENT, DEALERS[1]]);
+}
+
+#[test]
+fn send_a_decision_to_no_gateway_but_that_of_the_other_party() {
+    let mut fixture = create_claim(&[]);
+    fixture.run_for(2_000);
+    let claims = fixture.committee.list_events().into_iter().filter_map(|event| match event {
+        Event::ClaimAccepted { effects, .. } => {
+            Some((effects.reference.nullifier, effects.reference.trade_digest))
+        }
+        _ => None,
+    });
+    let request = ToVenue::FetchDecisions { claims: claims.collect() };
+
+    for member in [CLIENT, DEALERS[1]] {
+        fixture
+            .simulation
+            .send_message(get_gateway(FAULTY_CLIENT), Envelope::new(get_gateway(member), &request));
+    }
+    fixture.run_for(100);
+
+    assert!(fixture.take_venue_messages().is_empty());
+}
