@@ -3,6 +3,7 @@
 //! The console is an anonymous client of the network. It holds no key, reads only the public feed and public state
 //! values, and has no connection to any node unless a browser has asked for something in the last 20 s.
 
+mod block_age;
 mod disputes;
 mod explorer;
 mod health;

@@ -64,7 +64,7 @@ pub(crate) struct Overview {
 }
 
 pub(crate) fn create_overview(session: &Session) -> Overview {
-    let NetworkState { configuration, head, venues, ledger, reports } = &*session.state.lock();
+    let NetworkState { configuration, head, block_age, venues, ledger, reports } = &*session.state.lock();
     let (now_ms, is_synchronized) = (SystemClock.get_unix_time_ms(), *session.is_synchronized.borrow());
     let list_health = |keys: &[PublicKey]| keys.iter().map(|key| reports.get_health(*key, ledger)).collect();
     let (claims, venue_claims) = ledger.count_claims(configuration.venues.len());
@@ -91,7 +91,7 @@ pub(crate) fn create_overview(session: &Session) -> Overview {
         challenge_window_ms: configuration.parameters.challenge_window_ms,
         response_window_ms: configuration.parameters.response_window_ms,
         height: head.map(|header| header.height),
-        block_age_ms: head.map(|header| now_ms.saturating_sub(header.wall_time_ms)),
+        block_age_ms: block_age.get_age_ms(now_ms),
         is_synchronized,
         has_every_claim: is_synchronized && ledger.has_every_claim(configuration),
         claims,

@@ -18,6 +18,7 @@ use vireo_runtime::{StatusRequest, SystemClock, WallClock};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
+    block_age::BlockAge,
     disputes::Disputes,
     health::{NodeReports, list_node_keys},
     ledger_view::{LedgerView, MAX_INDEXED_BLOCKS},
@@ -45,6 +46,7 @@ pub(crate) struct NetworkState {
     pub configuration: Arc<Configuration>,
     /// The highest verified header.
     pub head: Option<Header>,
+    pub block_age: BlockAge,
     /// By venue id.
     pub venues: Vec<(BondBalance, VenueStatus)>,
     pub ledger: LedgerView,
@@ -76,9 +78,9 @@ impl Session {
         endpoint.add_changed_peers(&configuration);
         let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
         let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
-        let (venues, ledger, reports) = Default::default();
+        let (block_age, venues, ledger, reports) = Default::default();
         let session = Arc::new(Self {
-            state: Mutex::new(NetworkState { configuration, head: None, venues, ledger, reports }),
+            state: Mutex::new(NetworkState { configuration, head: None, block_age, venues, ledger, reports }),
             is_synchronized: watch::Sender::new(false),
             addresses,
             disputes,
@@ -209,6 +211,7 @@ impl Session {
             }
             updates.extend(client.advance(get_time_ms(), &mut outbox));
             self.state.lock().head = client.get_header().copied();
+            self.state.lock().block_age.record_head(get_time_ms(), client.get_header().copied());
             for update in updates {
                 match update {
                     LedgerUpdate::Read { request_id, result } => {
