@@ -6,12 +6,12 @@
 orders and quotes. A dealer's gateway had one budget of declines for all its dealers.
 
 **Fix.** A relay has a separate budget for price messages, with a burst of 10,000. A client's gateway admits a request only if its messages fit into three quarters
-of that, and gives one member half. Otherwise it answers 429.
+of that, and gives one member half. Otherwise it answers 429. It also sends a member's next request only while few enough answers are awaited, and starts the quote timeout then.
 
-**Rejected.** Queueing the requests, since a call must return by the quote timeout.
+**Failed.** The budgets alone. On an overloaded machine, over half of the admitted entries were still `unanswered`.
 
-**Cost.** A member can name 3,750 dealers at once, and 750 a second after that.
+**Cost.** A member can name 3,750 dealers at once, and 750 a second after that. A request behind a burst can return later than one quote timeout after its call.
 
 **Remains.** Several clients' gateways together can need more answers from one dealer's gateway than its relays take. Those entries are `unanswered`.
 
-**Test.** `answer_or_refuse_each_request_of_a_burst_to_many_dealers` in `price_requests.rs`.
+**Tests.** `answer_or_refuse_each_request_of_a_burst_to_many_dealers` and `answer_each_request_of_a_burst_that_takes_a_slow_gateway_several_quote_timeouts` in `price_requests.rs`.

@@ -1,6 +1,6 @@
 //! A client's price requests. They are not logged, since only the order that accepts a price commits the client.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::{
@@ -34,6 +34,9 @@ const GATEWAY_BUDGET: Budget =
     Budget { capacity: MAX_RELAYED_PRICE_MESSAGES * 3 / 4, period_ms: PRICE_RELAY_PERIOD_MS };
 const MEMBER_BUDGET: Budget = Budget { capacity: GATEWAY_BUDGET.capacity / 2, ..GATEWAY_BUDGET };
 
+/// A member's next request waits while its earlier ones await this many answers for each second of the quote timeout.
+const MAX_AWAITED_ANSWERS_PER_SECOND: u64 = 1_000;
+
 /// The client, and the tag digest of the order.
 type RequestKey = (AccountIndex, Digest);
 
@@ -50,14 +53,23 @@ struct OwnRequest {
     /// The nodes that have not been tried, last first. `None` once the request takes no further answer.
     relays: Option<Vec<DecisionNode>>,
     callers: BTreeSet<Caller>,
-    /// The request's entry in the timers.
-    due_ms: u64,
+    /// The request's entry in the timers. `None` until it is started.
+    due_ms: Option<u64>,
+}
+
+/// Paces one member's requests, so that a backlog delays the start of their quote timeouts instead of using them up.
+#[derive(Default)]
+struct RequestQueue {
+    awaited_answer_count: usize,
+    /// Those of the requests that have not started, oldest first.
+    tag_digests: VecDeque<Digest>,
 }
 
 #[derive(Default)]
 pub(crate) struct PriceRequests {
     requests: BTreeMap<RequestKey, OwnRequest>,
     timers: BTreeSet<(u64, RequestKey)>,
+    queues: BTreeMap<AccountIndex, RequestQueue>,
     /// By member, or `None` for the whole gateway.
     budgets: Budgets<Option<AccountIndex>>,
 }
@@ -119,7 +131,7 @@ impl OwnRequest {
             reference: order.reference.clone(),
             lines: lines.collect(),
             settlement_date: market.settlement_date,
-            deadline_ms: context.estimate_ledger_time_ms() + market.quote_timeout_ms,
+            deadline_ms: 0,
         };
         let dealers = list_open_dealers(market, &context.accounts[account].keys.get_account(), &order)
             .filter_map(|account| {
@@ -129,14 +141,7 @@ impl OwnRequest {
                 ))
             })
             .collect();
-        Self {
-            order,
-            request,
-            dealers,
-            relays: Some(relays),
-            callers: BTreeSet::new(),
-            due_ms: context.now_ms,
-        }
+        Self { order, request, dealers, relays: Some(relays), callers: BTreeSet::new(), due_ms: None }
     }
 
     fn create_message(&self, sender: PublicKey, recipient: PublicKey) -> PriceMessage {
@@ -197,6 +202,7 @@ impl PriceRequests {
 
     /// Sends each due request through its next relay, completes it, or forgets it.
     pub fn advance(&mut self, context: &mut Context) {
+        self.start_queued_requests(context);
         while let Some(&(_, key)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= context.now_ms) {
             self.timers.pop_first();
             let own = self.requests.get_mut(&key).expect("a timer belongs to a request");
@@ -204,7 +210,8 @@ impl PriceRequests {
                 self.requests.remove(&key);
                 continue;
             };
-            if let Some(relay) = relay.filter(|_| own.list_unanswered_dealers().next().is_some()) {
+            let due_ms = if let Some(relay) = relay.filter(|_| own.list_unanswered_dealers().next().is_some())
+            {
                 let (keys, configuration) = (&context.accounts[key.0].keys, &context.configuration);
                 let node = configuration.venues[usize::from(relay.venue)].decision_nodes[relay.index];
                 for dealer in own.list_unanswered_dealers() {
@@ -212,15 +219,35 @@ impl PriceRequests {
                     let message = message.into_signed(configuration.get_network_id(), &keys.signing_key);
                     context.effects.outbox.send(node, &ToVenue::Price(message));
                 }
-                own.due_ms = context.now_ms + context.market.quote_timeout_ms.div_ceil(RELAY_COUNT as u64);
+                context.now_ms + context.market.quote_timeout_ms.div_ceil(RELAY_COUNT as u64)
             } else {
                 for caller in std::mem::take(&mut own.callers) {
                     context.send_reply(caller, Ok(own.create_reply(context)));
                 }
-                (own.relays, own.due_ms) = (None, context.now_ms + RETENTION_MS);
-            }
-            self.timers.insert((own.due_ms, key));
+                self.queues.entry(key.0).or_default().awaited_answer_count -=
+                    own.list_unanswered_dealers().count();
+                own.relays = None;
+                context.now_ms + RETENTION_MS
+            };
+            self.timers.insert((*own.due_ms.insert(due_ms), key));
         }
+        self.start_queued_requests(context);
+    }
+
+    fn start_queued_requests(&mut self, context: &Context) {
+        let quote_timeout_ms = context.market.quote_timeout_ms;
+        let max_count = (quote_timeout_ms * MAX_AWAITED_ANSWERS_PER_SECOND).div_ceil(1_000) as usize;
+        self.queues.retain(|&account, queue| {
+            while queue.awaited_answer_count < max_count
+                && let Some(tag_digest) = queue.tag_digests.pop_front()
+            {
+                let own = self.requests.get_mut(&(account, tag_digest)).expect("a queued request is stored");
+                own.request.deadline_ms = context.estimate_ledger_time_ms() + quote_timeout_ms;
+                queue.awaited_answer_count += own.dealers.len();
+                self.timers.insert((*own.due_ms.insert(context.now_ms), (account, tag_digest)));
+            }
+            queue.awaited_answer_count > 0
+        });
     }
 
     pub fn handle_answer(
@@ -234,6 +261,7 @@ impl PriceRequests {
         let PriceContent::Answer { tag_digest, request_id, offer } = &body.content else { return };
         let key = (account, *tag_digest);
         let Some(own) = self.requests.get_mut(&key).filter(|own| own.relays.is_some()) else { return };
+        let Some(due_ms) = own.due_ms else { return };
         let expected_id = own.create_message(body.recipient, body.sender).compute_digest(network_id);
         let Some(dealer) =
             own.dealers.values_mut().find(|dealer| dealer.account == body.sender && dealer.answer.is_none())
@@ -248,9 +276,10 @@ impl PriceRequests {
         let is_valid =
             |offer: &PriceOffer| offer.prices.len() == own.request.lines.len() && !offer.prices.contains(&0);
         dealer.answer = Some((relay.venue, offer.clone().filter(is_valid)));
+        self.queues.entry(account).or_default().awaited_answer_count -= 1;
         if own.list_unanswered_dealers().next().is_none() {
-            self.timers.remove(&(std::mem::replace(&mut own.due_ms, context.now_ms), key));
-            self.timers.insert((own.due_ms, key));
+            self.timers.remove(&(due_ms, key));
+            self.timers.insert((*own.due_ms.insert(context.now_ms), key));
         }
     }
 
@@ -298,7 +327,7 @@ impl Orders {
                     format!("order_id {:?} already has an order", order.order_id),
                 ));
             }
-            let PriceRequests { requests, timers, budgets } = &mut self.price_requests;
+            let PriceRequests { requests, queues, budgets, .. } = &mut self.price_requests;
             let member_request_count =
                 requests.range((account, Digest([0; 32]))..(account + 1, Digest([0; 32]))).count();
             if requests.len() >= MAX_REQUESTS || member_request_count >= MAX_MEMBER_REQUESTS {
@@ -316,7 +345,7 @@ impl Orders {
                 budgets.spend_tokens(context.now_ms, owner, budget, own.dealers.len() as u64);
             }
             requests.insert(key, own);
-            timers.insert((context.now_ms, key));
+            queues.entry(account).or_default().tag_digests.push_back(key.1);
         }
         let own = self.price_requests.requests.get_mut(&key).expect("the request was found or inserted");
         check_repetition(&order, Some(compute_fingerprint(&own.order)), None)?;

@@ -1,6 +1,10 @@
 //! Asking for prices, and accepting one or none.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeSet, VecDeque},
+    rc::Rc,
+};
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
@@ -135,7 +139,7 @@ fn apply_the_kill_switch_and_the_limit_on_unfilled_requests_to_prices() {
 #[test]
 fn obtain_the_signed_prices_although_two_relays_alter_them() {
     let mut fixture = Fixture::new_funded(6);
-    let mut faulty_relays = std::collections::BTreeSet::new();
+    let mut faulty_relays = BTreeSet::new();
     fixture.simulation.set_message_filter(move |sender, envelope| {
         if let Ok(ToMember::Price(mut message)) = envelope.decode()
             && let PriceContent::Answer { offer: Some(offer), .. } = &mut message.body.content
@@ -289,22 +293,6 @@ fn answer_the_copy_of_a_price_whatever_lifetime_it_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "another dealer's acceptance is no conflict")]
-fn refuse_a_second_acceptance_of_a_failed_order_after_a_restart() {
-    let mut fixture = Fixture::new(13);
-    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION]);
-    request_prices(&mut fixture, "a");
-    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
-    fixture.wait_for_state("a", OrderStatus::is_final);
-    assert_eq!(accept_price(&mut fixture, "a", DEALERS[1]), Err(ErrorCode::Conflict));
-    fixture.simulation.restart_node(get_gateway(CLIENT));
-
-    let result = accept_price(&mut fixture, "a", DEALERS[1]);
-
-    assert_eq!(result, Err(ErrorCode::Conflict), "another dealer's acceptance is no conflict");
-}
-
-#[test]
 fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first() {
     for mut fixture in [Fixture::new_funded(9), Fixture::new(9)] {
         let calls = request_prices(&mut fixture, "a").into_iter().zip(DEALERS).map(|(answer, dealer)| {
@@ -322,5 +310,42 @@ fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first(
         let codes =
             calls.into_iter().map(|call| fixture.send_call(CLIENT, call).err().map(|error| error.code));
         assert_eq!(codes.collect::<Vec<_>>(), [None, Some(ErrorCode::Conflict)]);
+    }
+}
+
+#[test]
+fn answer_each_request_of_a_burst_that_takes_a_slow_gateway_several_quote_timeouts() {
+    let mut fixture = Fixture::new_funded(14);
+    let call_ids: Vec<_> = (0..1_024)
+        .map(|index| {
+            let order = create_order(&index.to_string(), MILLION, Mode::Proven);
+            fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order })
+        })
+        .collect();
+
+    // The client's gateway reads 1,200 answers a second.
+    let (gateway, answers) = (get_gateway(CLIENT), Rc::new(RefCell::new(VecDeque::new())));
+    let mut answered_requests = BTreeSet::new();
+    for _ in 0..300 {
+        let queued_answers = answers.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let is_queued = envelope.peer == gateway && matches!(envelope.decode(), Ok(ToMember::Price(_)));
+            queued_answers.borrow_mut().extend(is_queued.then(|| (*sender, envelope.clone())));
+            !is_queued
+        });
+        fixture.run_for(10);
+        fixture.simulation.set_message_filter(|_, _| true);
+        let first_copies = std::iter::from_fn(|| answers.borrow_mut().pop_front())
+            .filter(|(_, envelope)| answered_requests.insert(envelope.payload.clone()));
+        first_copies
+            .take(12)
+            .for_each(|(sender, envelope)| fixture.simulation.send_message(sender, envelope));
+    }
+
+    for call_id in call_ids {
+        let Ok(Reply::Prices(report)) = fixture.wait_for_reply(call_id) else {
+            panic!("call {call_id} failed")
+        };
+        assert!(report.answers.iter().all(|(_, answer)| matches!(answer, PriceAnswer::Quoted { .. })));
     }
 }
