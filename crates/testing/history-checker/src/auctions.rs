@@ -1,14 +1,20 @@
 //! Checks each trade against its order's terms, its rival quotes, and what its dealer was told.
 
-use std::{collections::HashSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeInclusive,
+};
 
 use vireo_gateway::api::QuoteState;
-use vireo_protocol::{Header, Nullifier, Side, TradeEffects, TradeReference, VenueId};
+use vireo_protocol::{Header, Nullifier, Refusal, Side, TradeEffects, TradeReference, VenueId};
 use vireo_prover::LineAmounts;
 
 use crate::{
     Context, Promise,
-    observations::{Fingerprint, Observations, ObservedOrder, ObservedQuote, SentOrder, compute_fingerprint},
+    observations::{
+        Fingerprint, Observations, ObservedOrder, ObservedQuote, SentOrder, compute_fingerprint,
+        covers_longest_wait,
+    },
     report::require,
 };
 
@@ -52,8 +58,8 @@ impl ObservedTrade<'_> {
 pub(crate) struct AuctionAudit<'a> {
     context: Context<'a>,
     observations: &'a Observations,
-    /// The orders and dealers of the matches that the ledger has refused.
-    refused_matches: HashSet<(Nullifier, Fingerprint)>,
+    /// By order and dealer, the attempts that the ledger has refused for that dealer's notes or expiry.
+    refused_attempts: HashMap<(Nullifier, Fingerprint), BTreeSet<u16>>,
     trade_count: usize,
     timely_rival_count: usize,
     exempt_trade_count: usize,
@@ -61,12 +67,15 @@ pub(crate) struct AuctionAudit<'a> {
 
 impl<'a> AuctionAudit<'a> {
     pub fn new(context: Context<'a>, observations: &'a Observations) -> Self {
-        let (refused_matches, trade_count, timely_rival_count, exempt_trade_count) = Default::default();
-        Self { context, observations, refused_matches, trade_count, timely_rival_count, exempt_trade_count }
+        let (refused_attempts, trade_count, timely_rival_count, exempt_trade_count) = Default::default();
+        Self { context, observations, refused_attempts, trade_count, timely_rival_count, exempt_trade_count }
     }
 
-    pub fn record_refusal(&mut self, reference: &TradeReference) {
-        self.refused_matches.insert((reference.nullifier, compute_fingerprint(&reference.dealer)));
+    pub fn record_refusal(&mut self, reference: &TradeReference, attempt: u16, refusal: Refusal) {
+        if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
+            let key = (reference.nullifier, compute_fingerprint(&reference.dealer));
+            self.refused_attempts.entry(key).or_default().insert(attempt);
+        }
     }
 
     pub fn check_trade(&mut self, trade: &ObservedTrade) {
@@ -113,7 +122,7 @@ impl<'a> AuctionAudit<'a> {
             self.context,
             P15,
             winning.is_empty() || !requests.is_empty(),
-            "order {nullifier:.16} traded on a quote that was reported as lost or late"
+            "order {nullifier:.16} traded on a quote that was reported as lost, late or declined"
         );
         let is_better = |quote: &ObservedQuote| {
             quote.prices.len() == trade.amounts.len()
@@ -122,35 +131,89 @@ impl<'a> AuctionAudit<'a> {
         };
         let [start_ms, end_ms] = [trade.sent.sent_us, trade.order.auction_end_us.unwrap_or(u64::MAX)]
             .map(|time_us| self.observations.compute_unix_ms(time_us));
+        let open_ms = start_ms..=end_ms;
         let timely: Vec<_> = rivals
             .iter()
-            .filter(|quote| self.is_timely(nullifier, trade.sent, venue, &(start_ms..=end_ms), quote))
+            .filter(|quote| self.is_timely(nullifier, trade.order, venue, &open_ms, quote))
             .collect();
         self.timely_rival_count += timely.len();
-        let has_better_quote =
-            |request: &Fingerprint| timely.iter().any(|quote| quote.request == *request && is_better(quote));
-        let is_best = requests.is_empty() || !requests.iter().all(has_better_quote);
+        // A dealer is left out only after two failed matches, so the attempt after its first must ask it again.
+        let is_omitted = |quote: &ObservedQuote, request: &Fingerprint| {
+            let is_later =
+                |other: &&ObservedQuote| other.request == *request && other.requested_us > quote.requested_us;
+            quote.request != *request
+                && winning.iter().any(is_later)
+                && trade.order.quotes.iter().filter(|other| other.dealer == quote.dealer).count() == 1
+                && !self.observations.can_lose_request(self.context, quote.dealer, &open_ms)
+                && !trade.order.auction_end_us.is_none_or(|end_us| self.observations.is_near_end(end_us))
+        };
+        let better: Vec<_> = rivals.iter().filter(|quote| is_better(quote)).collect();
+        let misses_better_quote = |request: &Fingerprint| {
+            timely.iter().any(|quote| quote.request == *request && is_better(quote))
+                || better.iter().any(|quote| is_omitted(quote, request))
+        };
+        // An attempt whose best quote was refused does not explain a trade that a later attempt can have made.
+        let was_refused = |request: &Fingerprint| {
+            better
+                .iter()
+                .any(|quote| quote.request == *request && self.is_refused(nullifier, trade.order, quote))
+        };
+        let is_best = !requests.iter().any(misses_better_quote)
+            || requests.iter().any(|request| !misses_better_quote(request) && !was_refused(request));
         if require!(self.context, P12, is_best, "order {nullifier:.16} had a better quote in time") {
-            self.exempt_trade_count += usize::from(rivals.into_iter().any(is_better));
+            self.exempt_trade_count += usize::from(!better.is_empty());
         }
     }
 
-    /// Returns whether the history shows that `quote` could reach the auction, and that its notes were not refused.
+    /// Returns whether a refusal can concern `quote`. Each refused attempt accounts for one quote, from the earliest.
+    fn is_refused(&self, nullifier: Nullifier, order: &ObservedOrder, quote: &ObservedQuote) -> bool {
+        let is_earlier = |other: &&ObservedQuote| {
+            other.dealer == quote.dealer
+                && other.end_state.is_none()
+                && !other.is_decline()
+                && other.requested_us < quote.requested_us
+        };
+        self.refused_attempts
+            .get(&(nullifier, quote.dealer))
+            .is_some_and(|attempts| order.quotes.iter().filter(is_earlier).count() < attempts.len())
+    }
+
+    /// Returns whether `quote` must have taken part in its auction, and the ledger has not refused it.
     ///
-    /// A quote that is reported as lost took part in its auction. Any other must be sent within half of the quote
-    /// timeout of its order, which leaves it the other half to arrive.
+    /// `open_ms` is the time from the order's submission to its trade or failure.
     pub fn is_timely(
         &self,
         nullifier: Nullifier,
-        sent: &SentOrder,
+        order: &ObservedOrder,
         venue: VenueId,
         open_ms: &RangeInclusive<u64>,
         quote: &ObservedQuote,
     ) -> bool {
         let timeout_ms = self.context.market.quote_timeout_ms;
-        let is_early = |sent_us: u64| sent_us.saturating_sub(sent.sent_us) / 1000 < timeout_ms / 2;
-        quote.end_state.map_or(quote.sent_us.is_some_and(is_early), |state| state == QuoteState::Lost)
-            && !self.refused_matches.contains(&(nullifier, quote.dealer))
+        let is_sent_within = |start_us: Option<u64>, limit_ms: u64| {
+            quote
+                .sent_us
+                .zip(start_us)
+                .is_some_and(|(sent_us, start_us)| sent_us.saturating_sub(start_us) / 1000 < limit_ms)
+        };
+        let order_us = order.sent.as_ref().map(|sent| sent.sent_us);
+        let attempt_quotes = order.quotes.iter().filter(|other| other.request == quote.request);
+        let attempt_us = attempt_quotes.filter_map(|other| other.requested_us).min();
+        // A venue waits for every named dealer's gateway, so a shorter auction has the response of each.
+        let has_every_response = !covers_longest_wait(open_ms, timeout_ms);
+        let is_in_auction = match quote.end_state {
+            Some(QuoteState::Lost) => true,
+            Some(QuoteState::Late) => has_every_response && is_sent_within(order_us, timeout_ms / 2),
+            Some(_) => false,
+            None => {
+                is_sent_within(attempt_us.max(order_us), timeout_ms / 2)
+                    || (has_every_response
+                        && (is_sent_within(order_us, timeout_ms)
+                            || is_sent_within(quote.requested_us, timeout_ms / 2)))
+            }
+        };
+        is_in_auction
+            && !self.is_refused(nullifier, order, quote)
             && !self.observations.can_lose_quote(quote.dealer, venue, open_ms, timeout_ms)
     }
 
@@ -164,14 +227,15 @@ impl<'a> AuctionAudit<'a> {
             );
             findings.add_remark(Promise::P12, remark);
         }
-        if self.context.market.get_sequence() > 0 {
-            let remark = "the market has changed, so its collars, currency values, unasked dealers and causes of failures are not checked";
+        if !self.context.has_constant_reference_data {
+            let remark =
+                "the reference data has changed, so collars and the market's currency values are not checked";
             findings.add_remark(Promise::P12, remark.to_owned());
         }
         let quotes = self.observations.orders.values().flat_map(|order| &order.quotes);
         findings.add_count(
             Promise::P15,
-            "lost or late quotes",
+            "lost, late or declined quotes",
             quotes.filter(|quote| quote.end_state.is_some()).count(),
         );
     }

@@ -9,6 +9,7 @@ use vireo_protocol::{AssetId, Nullifier, Side};
 use crate::{
     Context, Promise,
     auctions::AuctionAudit,
+    market_changes::Suspensions,
     observations::{Observations, ObservedOrder, SentLine, SentOrder},
     report::require,
 };
@@ -92,17 +93,8 @@ struct EndedOrder<'a> {
 
 pub(crate) fn check_order_outcomes(context: Context, observations: &Observations, auctions: &AuctionAudit) {
     let audit = FailureAudit { context, observations, auctions, funds: Funds::new(context, observations) };
+    let suspensions = Suspensions::new(context.market);
     for (&nullifier, order) in &observations.orders {
-        // The reason of a failure is only on the disk of the client's gateway.
-        require!(
-            context,
-            P13,
-            order
-                .changed_failure
-                .as_deref()
-                .is_none_or(|(client, time_us)| { observations.has_gateway_data_loss(client, *time_us) }),
-            "order {nullifier:.16} has two different final failures"
-        );
         let Some(sent) = &order.sent else { continue };
         require!(
             context,
@@ -111,7 +103,9 @@ pub(crate) fn check_order_outcomes(context: Context, observations: &Observations
             "the replay finished, but order {nullifier:.16} has no final status"
         );
         // The history does not show when a market change suspended a member or an instrument.
-        if let Some(end_us) = order.auction_end_us.filter(|_| context.market.get_sequence() == 0) {
+        if let Some(end_us) =
+            order.auction_end_us.filter(|_| !suspensions.affects_order(context.market, sent))
+        {
             let open_ms = observations.compute_unix_ms(sent.sent_us)..=observations.compute_unix_ms(end_us);
             let ended = EndedOrder { nullifier, order, sent, end_us, open_ms };
             audit.check_requests(&ended);
@@ -148,12 +142,21 @@ impl FailureAudit<'_> {
     fn check_failure(&self, EndedOrder { nullifier, order, sent, end_us, open_ms }: &EndedOrder) {
         let (context, observations) = (self.context, self.observations);
         let Some(failure) = order.failure else { return };
+        // A market change can make an open order invalid, or move its collar.
+        let has_known_limits =
+            context.has_constant_reference_data || sent.lines.iter().all(|line| line.limit_price.is_some());
+        if !has_known_limits
+            || failure == Failure::Duplicate
+            || (failure == Failure::Refused && context.market.get_sequence() > 0)
+        {
+            return;
+        }
         let is_tradable = order.quotes.iter().any(|quote| {
             quote.prices.len() == sent.lines.len()
                 && sent.is_within_limits(quote.prices.iter().copied())
                 && (0..)
                     .zip(&context.configuration.venues)
-                    .all(|(venue, _)| self.auctions.is_timely(*nullifier, sent, venue, open_ms, quote))
+                    .all(|(venue, _)| self.auctions.is_timely(*nullifier, order, venue, open_ms, quote))
         });
         // `NoTrade` and `Unfunded` state facts about quotes and holdings, which no delay makes true.
         let is_delayed = !matches!(failure, Failure::NoTrade | Failure::Unfunded)

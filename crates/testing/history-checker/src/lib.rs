@@ -12,6 +12,7 @@ mod block;
 mod clocks;
 mod failures;
 mod logs;
+mod market_changes;
 mod model;
 mod observations;
 mod orders;
@@ -43,6 +44,7 @@ struct Context<'a> {
     /// With every change that a settlement node has saved.
     configuration: &'a Configuration,
     market: &'a Market,
+    has_constant_reference_data: bool,
     findings: &'a Findings,
 }
 
@@ -64,7 +66,12 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
     }
     let market = vireo_market_sync::read_market(&layout.get_market_file())?;
     let findings = Findings::default();
-    let context = Context { configuration: &configuration, market: &market, findings: &findings };
+    let context = Context {
+        configuration: &configuration,
+        market: &market,
+        has_constant_reference_data: market_changes::has_constant_reference_data(&market),
+        findings: &findings,
+    };
 
     let (observations, logs) = pipeline::run_concurrently(
         || Observations::read(context, &history_path),

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use vireo_crypto::PRICE_SCALE;
-use vireo_gateway::api::{LedgerPosition, TradeStage};
+use vireo_gateway::api::{Failure, LedgerPosition, TradeStage};
 use vireo_protocol::{Event, Header, LineLegs, Mode, Nullifier, Side, TradeEffects, TradeReference};
 use vireo_prover::LineAmounts;
 
@@ -26,8 +26,8 @@ pub(crate) struct OrderAudit<'a> {
     auctions: AuctionAudit<'a>,
     /// The shortest real time in which a claim can pass its challenge window.
     min_window_ms: u64,
-    /// The claims that were accepted before this replay sent any order.
-    earlier_claims: HashSet<Nullifier>,
+    /// The trades that were accepted before this replay sent any order.
+    earlier_trades: HashSet<Nullifier>,
     final_orders: HashSet<Nullifier>,
     priced_line_count: usize,
     compared_order_count: usize,
@@ -41,7 +41,7 @@ impl<'a> OrderAudit<'a> {
             observations,
             auctions: AuctionAudit::new(context, observations),
             min_window_ms: context.configuration.parameters.challenge_window_ms.saturating_sub(tolerance_ms),
-            earlier_claims: HashSet::new(),
+            earlier_trades: HashSet::new(),
             final_orders: HashSet::new(),
             priced_line_count: 0,
             compared_order_count: 0,
@@ -54,11 +54,10 @@ impl<'a> OrderAudit<'a> {
                 Event::TradeSettled(effects) => self.check_acceptance(&block.header, effects, None, memos),
                 Event::ClaimAccepted { effects, challenge_deadline_ms, .. } => {
                     self.check_acceptance(&block.header, effects, Some(*challenge_deadline_ms), memos);
-                    if block.header.height <= self.observations.opening_height {
-                        self.earlier_claims.insert(effects.reference.nullifier);
-                    }
                 }
-                Event::InstructionRefused { reference, .. } => self.auctions.record_refusal(reference),
+                Event::InstructionRefused { reference, attempt, refusal } => {
+                    self.auctions.record_refusal(reference, *attempt, *refusal)
+                }
                 _ => {}
             }
             if let Some((reference, is_settled)) = get_final_outcome(&record.event) {
@@ -93,10 +92,12 @@ impl<'a> OrderAudit<'a> {
             self.priced_line_count += 1;
         }
         let Some(order) = self.observations.orders.get(&nullifier) else { return };
+        let is_earlier = header.height <= self.observations.opening_height;
+        self.earlier_trades.extend(is_earlier.then_some(nullifier));
         require!(
             context,
             P13,
-            order.failure.is_none(),
+            order.failure.is_none_or(|failure| failure == Failure::Duplicate && is_earlier),
             "order {nullifier:.16} was reported as finally failed, but is on the ledger"
         );
 
@@ -128,9 +129,9 @@ impl<'a> OrderAudit<'a> {
                 "order {nullifier:.16} traded with another client, mode, side or asset"
             );
             if let Some(amounts) = amounts {
-                self.check_amounts(effects, order, sent, amounts);
+                self.check_amounts(effects, order, sent, amounts, is_earlier);
                 // An earlier replay's trade answers a repeated id, and its auction is not in this history.
-                if has_equal_assets && header.height > self.observations.opening_height {
+                if has_equal_assets && !is_earlier {
                     self.auctions.check_trade(&ObservedTrade { header, effects, amounts, order, sent });
                 }
             }
@@ -152,6 +153,7 @@ impl<'a> OrderAudit<'a> {
         order: &ObservedOrder,
         sent: &SentOrder,
         amounts: &[LineAmounts],
+        is_earlier: bool,
     ) {
         let (context, nullifier) = (self.context, effects.reference.nullifier);
         for ((line, legs), amounts) in sent.lines.iter().zip(&effects.lines).zip(amounts) {
@@ -167,11 +169,12 @@ impl<'a> OrderAudit<'a> {
                 "order {nullifier:.16} traded another quantity"
             );
         }
-        // A quote whose call never returned is not in the history.
         let dealer = compute_fingerprint(&effects.reference.dealer);
         let mut quotes =
             order.quotes.iter().filter(|quote| quote.dealer == dealer && !quote.prices.is_empty()).peekable();
-        let is_quoted = quotes.peek().is_none()
+        // A finished replay has recorded every answer of the dealers that its orders name.
+        let is_recorded = self.observations.is_complete && !is_earlier && sent.dealers.contains(&dealer);
+        let is_quoted = (quotes.peek().is_none() && !is_recorded)
             || quotes.any(|quote| amounts.iter().map(|line| &line.price).eq(&quote.prices));
         require!(
             context,
@@ -203,7 +206,7 @@ impl<'a> OrderAudit<'a> {
         if let (Event::ClaimSettled { .. }, Some(sent), Some(final_us)) = (event, &order.sent, order.final_us)
         {
             let elapsed_ms = final_us.saturating_sub(sent.sent_us) / 1000;
-            let has_waited = elapsed_ms >= self.min_window_ms || self.earlier_claims.contains(&nullifier);
+            let has_waited = elapsed_ms >= self.min_window_ms || self.earlier_trades.contains(&nullifier);
             require!(
                 context,
                 P4,
@@ -223,6 +226,12 @@ impl<'a> OrderAudit<'a> {
                 P1,
                 is_logged,
                 "order {nullifier:.16} was reported final, but no log has its outcome"
+            );
+            require!(
+                context,
+                P13,
+                order.failure != Some(Failure::Duplicate) || self.earlier_trades.contains(nullifier),
+                "order {nullifier:.16} failed as a duplicate, but had no trade before the replay"
             );
             report_count += order_report_count;
         }

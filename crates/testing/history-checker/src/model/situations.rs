@@ -104,9 +104,12 @@ impl<'a> Situations<'a> {
         self.counts.settled += 1;
         if self.is_false_claim(reference) {
             self.counts.settled_false_claims += 1;
+            // A watcher that runs from the middle of the window has time to challenge.
+            let window_ms = self.context.configuration.parameters.challenge_window_ms;
+            let late_ms = pending_ms.start().saturating_add(window_ms / 2)..=*pending_ms.end();
             let exceeds_fault_bound = [reference.client, reference.dealer]
                 .iter()
-                .all(|account| self.observations.has_gateway_outage(account, &pending_ms));
+                .all(|account| self.observations.has_gateway_outage(account, &late_ms));
             require!(
                 self.context,
                 P5,

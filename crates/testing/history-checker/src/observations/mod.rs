@@ -21,6 +21,7 @@ use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
 
 pub(crate) use self::external_faults::EXTERNAL_FAULTS_FILE_NAME;
+pub(crate) use self::outages::covers_longest_wait;
 pub(crate) use self::parse::{
     Fingerprint, ReportedTrade, SentLine, SentOrder, compute_acceptance, compute_deposit_fingerprint,
     compute_fingerprint, get_final_outcome,
@@ -44,8 +45,6 @@ pub(crate) struct ObservedOrder {
     pub final_us: Option<u64>,
     /// The first final failure that the client was told.
     pub failure: Option<Failure>,
-    /// The client, and when it was first told another final failure than `failure`.
-    pub changed_failure: Option<Box<(PublicKey, u64)>>,
     /// The time of the first event that shows a trade or a final failure.
     pub auction_end_us: Option<u64>,
     pub is_final: bool,
@@ -222,8 +221,9 @@ impl HistoryReader<'_> {
             }
             None => {}
         }
-        if status.failure.is_some_and(|failure| *order.failure.get_or_insert(failure) != failure) {
-            order.changed_failure.get_or_insert_with(|| Box::new((client, time_us)));
+        if let Some(failure) = status.failure {
+            let is_equal = *order.failure.get_or_insert(failure) == failure;
+            require!(context, P13, is_equal, "order {nullifier:.16} has two different final failures");
         }
         order.is_final |= status.is_final;
         order.deadline_ms = order.deadline_ms.max(status.deadline_ms);

@@ -61,8 +61,7 @@ impl Observations {
         quote_timeout_ms: u64,
     ) -> bool {
         let gateway = self.faulty_gateways.get(&dealer);
-        let has_waited = interval_ms.end().saturating_sub(*interval_ms.start())
-            >= quote_timeout_ms + MAX_AUCTION_EXTENSION_MS;
+        let has_waited = covers_longest_wait(interval_ms, quote_timeout_ms);
         let faults: Vec<_> = self
             .list_delaying_faults(interval_ms)
             .filter(|fault| has_waited || fault.action != FaultAction::Slow)
@@ -106,15 +105,6 @@ impl Observations {
         self.last_status_us.saturating_sub(time_us) / 1000 <= RECOVERY_MS
     }
 
-    /// Returns whether the gateway of `account` was wiped or rolled back before `time_us`.
-    pub fn has_gateway_data_loss(&self, account: &PublicKey, time_us: u64) -> bool {
-        let Some(name) = self.faulty_gateways.get(&compute_fingerprint(account)) else { return false };
-        self.faults
-            .values()
-            .filter(is_data_loss)
-            .any(|fault| fault.started_us <= time_us && fault.nodes.contains(name))
-    }
-
     /// Returns whether the decision committee of `venue` exceeded its fault bound in `interval_ms`.
     pub fn has_decision_outage(&self, venue: VenueId, interval_ms: &RangeInclusive<u64>) -> bool {
         exceeds_fault_bound(venue, &self.list_outages(interval_ms).collect::<Vec<_>>())
@@ -140,6 +130,11 @@ impl Observations {
                 && self.compute_unix_ms(fault.ended_us).saturating_add(RECOVERY_MS) >= *interval_ms.start()
         })
     }
+}
+
+/// Returns whether a venue can have stopped waiting for a dealer's gateway within `interval_ms`.
+pub(crate) fn covers_longest_wait(interval_ms: &RangeInclusive<u64>, quote_timeout_ms: u64) -> bool {
+    interval_ms.end().saturating_sub(*interval_ms.start()) >= quote_timeout_ms + MAX_AUCTION_EXTENSION_MS
 }
 
 fn is_data_loss(fault: &&Fault) -> bool {

@@ -218,15 +218,26 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
             ))
         }
         HistoryRecord::Quote {
-            member, client, order_id, order_alias, request_id, prices, result, ..
+            requested_us,
+            member,
+            client,
+            order_id,
+            order_alias,
+            request_id,
+            prices,
+            result,
+            ..
         } => {
             let state = result.ok().filter(|_| prices.is_some());
             let quote = ObservedQuote {
                 dealer: compute_fingerprint(&find_account(&member)?),
                 request: compute_fingerprint(&request_id),
                 prices: prices.unwrap_or_default().into(),
+                requested_us: Some(requested_us),
                 sent_us: (state == Some(QuoteState::Sent)).then_some(time_us),
-                end_state: state.filter(|state| matches!(state, QuoteState::Lost | QuoteState::Late)),
+                end_state: state.filter(|state| {
+                    matches!(state, QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_))
+                }),
             };
             Observation::Quote {
                 order_alias,
@@ -277,8 +288,7 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
 
 fn reduce_order(context: Context, sent_us: u64, client: PublicKey, order: &NewOrder) -> SentOrder {
     let market = context.market;
-    // The history does not show which of a changed market's reference data applied to an order.
-    let reference_market = Some(market).filter(|market| market.get_sequence() == 0);
+    let reference_market = Some(market).filter(|_| context.has_constant_reference_data);
     let get_currency = |line: &NewOrderLine| Some(market.get_instrument(&line.instrument)?.currency);
     let has_one_currency = order.lines.iter().all(|line| get_currency(line) == get_currency(&order.lines[0]));
     let compute_unit_value = |currency: Currency| {
@@ -369,7 +379,7 @@ fn reduce_status(
         };
     }
     let failure = match status.state {
-        OrderState::Failed { failure, is_final: true } if failure != Failure::Duplicate => Some(failure),
+        OrderState::Failed { failure, is_final: true } => Some(failure),
         _ => None,
     };
     let receipt = receipt.map(|receipt| (receipt.height, receipt.compute_record_root()));

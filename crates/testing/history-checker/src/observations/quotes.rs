@@ -11,6 +11,8 @@ pub(crate) struct ObservedQuote {
     pub request: Fingerprint,
     /// Empty if the dealer declined, or its call never returned.
     pub prices: Box<[u64]>,
+    /// When the dealer's program received the request. It is `None` if only the quote's end is recorded.
+    pub requested_us: Option<u64>,
     /// When the dealer's gateway replied that the quote is sent.
     pub sent_us: Option<u64>,
     /// The state in which the dealer was told that the quote cannot trade.

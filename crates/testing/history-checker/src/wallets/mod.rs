@@ -7,7 +7,7 @@ mod memos;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
 };
 
 use rayon::prelude::*;
@@ -308,6 +308,17 @@ impl<'a> WalletModel<'a> {
 
     pub fn finish(mut self) {
         let (context, findings) = (self.context, self.context.findings);
+        let readers: BTreeSet<_> =
+            self.observations.balance_reads.iter().map(|(account, _)| account).collect();
+        for account in readers {
+            let has_seed = self.wallets.contains_key(account);
+            require!(
+                context,
+                P11,
+                has_seed,
+                "no gateway's members.json has the seed of account {account:.16}"
+            );
+        }
         if self.wallets.is_empty() {
             return findings.set_not_checkable(Promise::P11, "no gateway's members.json is present");
         }
@@ -326,15 +337,6 @@ impl<'a> WalletModel<'a> {
             findings.add_count(Promise::P11, "unspent notes opened", wallet.notes.len());
         }
         findings.add_count(Promise::P11, "seeds", self.wallets.len());
-        let members = context.market.members.iter();
-        let missing_count =
-            members.filter(|member| !self.wallets.contains_key(&member.address.account)).count();
-        if missing_count > 0 || self.has_foreign_trade {
-            let remark = format!(
-                "deposits and asset totals are not checkable: {missing_count} members or a trading account have no seed here"
-            );
-            return findings.add_remark(Promise::P11, remark);
-        }
         for (height, deposit) in &self.observations.deposits {
             require!(
                 context,
@@ -342,6 +344,16 @@ impl<'a> WalletModel<'a> {
                 self.deposits.contains(deposit),
                 "an acknowledged deposit at height {height} is in no log"
             );
+        }
+        findings.add_count(Promise::P1, "deposits", self.observations.deposits.len());
+        let members = context.market.members.iter();
+        let missing_count =
+            members.filter(|member| !self.wallets.contains_key(&member.address.account)).count();
+        if missing_count > 0 || self.has_foreign_trade {
+            let remark = format!(
+                "asset totals are not checkable: {missing_count} members or a trading account have no seed here"
+            );
+            return findings.add_remark(Promise::P11, remark);
         }
         for (asset, residue) in &residues {
             require!(
@@ -351,7 +363,6 @@ impl<'a> WalletModel<'a> {
                 "the holdings of asset {asset} do not total its deposits minus its withdrawals"
             );
         }
-        findings.add_count(Promise::P1, "deposits", self.observations.deposits.len());
         findings.add_count(Promise::P9, "asset totals", residues.len());
     }
 }

@@ -1,7 +1,7 @@
 //! A trade differs from what its order asked for, from the best timely quote, or from what a party was told.
 
 use vireo_crypto::Digest;
-use vireo_gateway::api::{Failure, NewOrder, OrderState, OrderStatus, QuoteState};
+use vireo_gateway::api::{DeclineReason, Failure, NewOrder, OrderState, OrderStatus, QuoteState};
 use vireo_harness::history::HistoryRecord;
 use vireo_history_checker::{Promise::*, Verdict};
 use vireo_protocol::Nullifier;
@@ -47,22 +47,71 @@ fn create_output_with_better_quote(time_ms: u64) -> (Output, Nullifier) {
 
 #[test]
 fn catch_a_better_quote_only_if_it_was_in_time() {
-    assert_violation(&create_output_with_better_quote(400).0.check_files(), P12, "a better quote in time");
+    for (requested_ms, sent_ms, is_late, is_timely) in [
+        (0, 400, false, true),
+        (0, 900, false, true),
+        (1_200, 1_300, false, true),
+        (0, 1_100, false, false),
+        // The order traded before the venue could have stopped waiting for this quote.
+        (0, 400, true, true),
+        (0, 600, true, false),
+    ] {
+        let (mut output, nullifier) = create_output_with_better_quote(sent_ms);
+        for entry in output.history.iter_mut().filter(|entry| entry.time_us == sent_ms * 1000) {
+            if let HistoryRecord::Quote { requested_us, .. } = &mut entry.record {
+                *requested_us = requested_ms * 1000;
+            }
+        }
+        if is_late {
+            end_quote(&mut output, "dealer-3", nullifier, QuoteState::Late);
+        }
 
-    let (mut reported_late, nullifier) = create_output_with_better_quote(400);
-    end_quote(&mut reported_late, "dealer-3", nullifier, QuoteState::Late);
-    for output in [reported_late, create_output_with_better_quote(600).0] {
         let report = output.check_files();
-        assert!(
-            !report.has_violation() && report.to_string().contains("1 trades had a better quote"),
-            "{report}"
-        );
+
+        if is_timely {
+            assert_violation(&report, P12, "a better quote in time");
+        } else {
+            let is_counted = report.to_string().contains("1 trades had a better quote");
+            assert!(!report.has_violation() && is_counted, "{report}");
+        }
+    }
+}
+
+#[test]
+fn catch_a_trade_without_a_quote_of_its_dealer() {
+    let (mut unasked, _) = create_output();
+    unasked.history.remove(3);
+    let (mut declined, _) = create_output();
+    let HistoryRecord::Quote { prices, .. } = &mut declined.history[3].record else { unreachable!() };
+    *prices = None;
+    for output in [unasked, declined] {
+        assert_violation(&output.check_files(), P10, "a price that its dealer did not quote");
+    }
+}
+
+#[test]
+fn catch_a_trade_on_a_quote_that_was_reported_as_declined() {
+    let (mut output, _) = create_output();
+    let HistoryRecord::Quote { result, .. } = &mut output.history[3].record else { unreachable!() };
+    *result = Ok(QuoteState::Declined(DeclineReason::Insufficient));
+    assert_violation(&output.check_files(), P15, "reported as lost, late or declined");
+}
+
+#[test]
+fn catch_a_duplicate_without_an_earlier_trade() {
+    let state = OrderState::Failed { failure: Failure::Duplicate, is_final: true };
+    for order_id in ["proven", "unknown"] {
+        let run = Run::new();
+        let nullifier = run.compute_nullifier(order_id);
+        let mut output = run.into_output();
+        add_status(&mut output, OrderStatus::new(order_id.into(), nullifier, state.clone()));
+        assert_violation(&output.check_files(), P13, "failed as a duplicate");
     }
 }
 
 #[test]
 fn catch_a_delayed_better_quote_that_was_reported_as_lost() {
-    let (mut output, nullifier) = create_output_with_better_quote(600);
+    let (mut output, nullifier) = create_output_with_better_quote(1_100);
     end_quote(&mut output, "dealer-3", nullifier, QuoteState::Lost);
     assert_violation(&output.check_files(), P12, "a better quote in time");
 }
@@ -142,7 +191,7 @@ fn catch_a_final_failure_that_changes_on_an_intact_disk() {
 fn catch_a_trade_on_a_quote_that_was_reported_as_lost() {
     let (mut output, nullifier) = create_output();
     end_quote(&mut output, "dealer-1", nullifier, QuoteState::Lost);
-    assert_violation(&output.check_files(), P15, "reported as lost or late");
+    assert_violation(&output.check_files(), P15, "reported as lost, late or declined");
 
     let (mut output, nullifier) = create_output();
     end_quote(&mut output, "dealer-0", nullifier, QuoteState::Lost);

@@ -11,7 +11,7 @@ use crate::{assert_violation, run::*};
 const NULLIFIER: Nullifier = Nullifier([1; 32]);
 
 /// Adds a copy of the first order and of its best quote, whose last status has `state`.
-fn create_output(state: Option<OrderState>, alter_order: fn(&mut NewOrder)) -> Output {
+pub fn create_output(state: Option<OrderState>, alter_order: fn(&mut NewOrder)) -> Output {
     let mut output = Run::new().into_output();
     for index in [2, 3] {
         let mut record = output.history[index].record.clone();
@@ -39,7 +39,7 @@ fn create_output(state: Option<OrderState>, alter_order: fn(&mut NewOrder)) -> O
     output
 }
 
-fn create_failure(failure: Failure) -> Option<OrderState> {
+pub fn create_failure(failure: Failure) -> Option<OrderState> {
     Some(OrderState::Failed { failure, is_final: true })
 }
 

@@ -2,7 +2,9 @@
 
 mod auctions;
 mod failures;
+mod market_changes;
 mod outages;
+mod repeated_auctions;
 mod run;
 mod tampered_history;
 mod tampered_ledger;
@@ -49,14 +51,20 @@ fn tolerate_five_lost_disks() {
 fn report_what_missing_files_leave_unchecked() {
     let mut output = Run::new().into_output();
     output.archive.clear();
-    let directory = output.write_files();
-    fs::remove_file(directory.join("nodes/gateway/members.json")).unwrap();
-    let report = check_run(directory, directory).unwrap();
+    let report = output.check_files();
     assert_eq!(
-        [P9, P10, P11].map(|promise| report.get_promise(promise).get_verdict()),
-        [Verdict::NotCheckable; 3]
+        [P9, P10].map(|promise| report.get_promise(promise).get_verdict()),
+        [Verdict::NotCheckable; 2]
     );
     assert!(!report.has_violation(), "{report}");
+}
+
+#[test]
+fn catch_a_missing_seed() {
+    let output = Run::new().into_output();
+    let directory = output.write_files();
+    fs::remove_file(directory.join("nodes/gateway/members.json")).unwrap();
+    assert_violation(&check_run(directory, directory).unwrap(), P11, "has the seed of account");
 }
 
 #[test]

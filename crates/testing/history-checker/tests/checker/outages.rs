@@ -2,10 +2,10 @@
 
 use std::{fs, ops::Range};
 
-use vireo_gateway::api::{HostedMember, MembersFile};
+use vireo_gateway::api::{Failure, HostedMember, MembersFile, OrderState, OrderStatus};
 use vireo_harness::history::HistoryRecord;
 use vireo_history_checker::{Promise::*, Report};
-use vireo_protocol::{Event, TradeReference};
+use vireo_protocol::{Event, Nullifier, TradeReference};
 use vireo_prover::testing::derive_test_secret;
 use vireo_runtime::write_secret_json;
 use vireo_workload::FaultAction::{self, *};
@@ -99,4 +99,33 @@ fn permit_a_settled_false_claim_only_for_a_timely_outage_of_both_gateways() {
             assert_violation(&report, P5, "the false claim");
         }
     }
+}
+
+#[test]
+fn catch_a_settled_false_claim_if_the_gateways_recovered_early_in_its_window() {
+    const OFFSET_MS: u64 = 10_000;
+    let (mut output, names) = create_settled_false_claim();
+    let HistoryRecord::Start { unix_time_ms, .. } = &mut output.history[0].record else { unreachable!() };
+    *unix_time_ms -= OFFSET_MS;
+    output.history[1..].iter_mut().for_each(|entry| entry.time_us += OFFSET_MS * 1000);
+
+    // The 5 s of recovery end 500 ms into the window of 2 s.
+    let report = check_with_fault(output, Kill, names, 1..OFFSET_MS - 2_500);
+
+    assert_violation(&report, P5, "the false claim");
+}
+
+#[test]
+fn catch_a_final_failure_that_changes_after_a_wipe_of_its_gateway() {
+    let mut output = Run::new().into_output();
+    for (time_ms, failure) in [(1, Failure::NoTrade), (7_000, Failure::Expired)] {
+        let (member, state) = ("client-0".parse().unwrap(), OrderState::Failed { failure, is_final: true });
+        let status = OrderStatus::new("failed".into(), Nullifier([1; 32]), state);
+        output.insert_record(
+            time_ms,
+            HistoryRecord::OrderStatus { member, is_reply: true, status, receipt: None },
+        );
+    }
+    let report = check_with_fault(output, Wipe, vec!["gateway".into()], RESPONSE_MS);
+    assert_violation(&report, P13, "two different final failures");
 }
