@@ -65,6 +65,15 @@ impl Notes {
         is_new
     }
 
+    /// Returns whether the gateway of `dealer` has signed that its program did not answer an attempt at `order_id`.
+    pub fn has_signed_timeout(&self, order_id: &str, dealer: &PublicKey) -> bool {
+        let attempts =
+            self.orders.values().flatten().filter(|(_, order)| order.request.terms.reference == order_id);
+        attempts
+            .flat_map(|(digest, _)| self.responses.get(digest).into_iter().flatten())
+            .any(|response| matches!(response, Response::Timeout { dealer: signer, .. } if signer == dealer))
+    }
+
     pub fn get_order_id(&self, nullifier: &Nullifier) -> &str {
         let order = self.orders.get(nullifier).and_then(|attempts| attempts.values().next());
         order.map_or("an unknown order", |order| &order.request.terms.reference)
