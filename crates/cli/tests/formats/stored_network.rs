@@ -177,9 +177,13 @@ pub fn write_fixture(directory: &Path, fixture_file: &str) {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
+/// If `VIREO_RELEASE` names the executable of commit `47127f6`, it replaces that commit's fixture instead.
 #[test]
 #[ignore = "replaces the fixture"]
 fn regenerate_the_stored_network() {
+    if let Some(executable) = std::env::var_os("VIREO_RELEASE") {
+        return crate::stored_network_47127f6::regenerate_fixture(executable.into());
+    }
     let (directory, scratch_directory) = (TestDirectory::for_member(CLIENT), tempfile::tempdir().unwrap());
     let mut spec = create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap());
     spec.members.retain(|(id, _)| [[CLIENT, "client-2"], DEALERS].as_flattened().contains(&id.as_str()));

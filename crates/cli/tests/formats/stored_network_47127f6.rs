@@ -2,7 +2,7 @@
 //!
 //! `network-47127f6.tar.zst` holds the keys of that network. They protect nothing.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use serde_json::{Value, json};
 use vireo_harness::network::Layout;
@@ -120,11 +120,8 @@ fn create_history(test: &TestNetwork) {
     wait_until(|| test.run_vireo("trade list --json").contains("challenged"));
 }
 
-#[test]
-#[ignore = "replaces the fixture; VIREO_RELEASE must name the executable of commit 47127f6"]
-fn regenerate_the_network_of_47127f6() {
-    let executable = std::env::var_os("VIREO_RELEASE").expect("VIREO_RELEASE is not set");
-    let directory = TestDirectory::for_member(CLIENT).with_executable(executable.into());
+pub fn regenerate_fixture(executable: PathBuf) {
+    let directory = TestDirectory::for_member(CLIENT).with_executable(executable);
     directory.run_vireo("network up --directory net --sandbox --profile 1x1x1");
     directory.run_vireo("network down --directory net");
     // The network starts again from its genesis, backdated and without the sandbox's thousands of notes.
@@ -199,12 +196,11 @@ fn open_the_network_of_47127f6_and_continue_trading() {
         ["challenged", "new", "pending", "proven"].map(|id| json!(["trade", id, "settled"]))
     );
     let mut later_events = list_events(&test, "start");
-    // The first blocks after the start, which can hold the evidence, may still have the stored time.
-    assert!(later_events.iter().any(|event| event["status"] == "defended"), "{later_events:?}");
-    // The stored blocks are backdated, so these show that both claims were open.
+    // The stored blocks are backdated, so these show that both claims and the challenge were open.
     later_events.retain(|event| event["type"] == "trade" && event["time"].as_str() > Some("2025-01-02"));
     let count_events = |status| later_events.iter().filter(|event| event["status"] == status).count();
     assert_eq!(count_events("settled"), 3, "{later_events:?}");
+    assert!(count_events("defended") > 0, "{later_events:?}");
     test.run_vireo("trade disclose --order pending --output pending.json");
     test.run_vireo(&format!("trade verify pending.json {GENESIS} --market net/market.json"));
 }
