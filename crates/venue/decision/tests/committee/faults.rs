@@ -236,6 +236,19 @@ fn take_over_despite_false_claims_of_progress() {
 
 #[test]
 fn resend_an_outcome_that_the_coordinator_withholds() {
+    check_withheld_outcome(|fixture, order_digest| {
+        fixture.run_for(500);
+        fixture.send_poll(order_digest, 1);
+        fixture.wait_for_outcomes(50);
+    });
+}
+
+#[test]
+fn poll_for_a_withheld_outcome_400_ms_after_the_quote_timeout() {
+    check_withheld_outcome(|fixture, _| fixture.wait_for_outcomes(1_450));
+}
+
+fn check_withheld_outcome(wait_for_outcome: fn(&mut Fixture, vireo_crypto::Digest)) {
     let mut fixture = Fixture::new(10);
     let coordinator = get_member_key(0);
     fixture.set_tamper(move |sender, envelope| {
@@ -244,9 +257,7 @@ fn resend_an_outcome_that_the_coordinator_withholds() {
         *sender != coordinator || !is_outcome
     });
     let order_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.run_for(500);
-    fixture.send_poll(order_digest, 1);
-    fixture.wait_for_outcomes(50);
+    wait_for_outcome(&mut fixture, order_digest);
     fixture.run_for(2_000);
 
     fixture.assert_best_quote_won(order_digest);

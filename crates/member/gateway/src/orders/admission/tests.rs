@@ -32,6 +32,7 @@ struct Model {
     trades_per_second: u64,
     ledger_latency_ms: u64,
     auction_ms: u64,
+    round_trip_ms: u64,
     gateways: [Gateway; GATEWAY_COUNT],
     auctions: VecDeque<Attempt>,
     matches: VecDeque<Attempt>,
@@ -57,6 +58,7 @@ impl Model {
             trades_per_second,
             ledger_latency_ms,
             auction_ms: AUCTION_MS,
+            round_trip_ms: 0,
             gateways,
             auctions,
             matches,
@@ -104,7 +106,7 @@ impl Model {
 
     fn advance_gateway(&mut self, gateway_index: usize, order_count: f64, totals: &mut Totals) {
         let (now_ms, gateway) = (self.now_ms, &mut self.gateways[gateway_index]);
-        gateway.admission.advance(now_ms, self.height, 0);
+        gateway.admission.advance(now_ms, self.height, self.round_trip_ms);
         gateway.due_order_count += order_count;
         while gateway.due_order_count >= 1.0 {
             gateway.due_order_count -= 1.0;
@@ -162,6 +164,28 @@ fn keep_the_throughput_in_an_overload_with_slow_dealers_or_a_slow_ledger() {
         let overload = model.offer_orders(20_000, 30_000);
 
         assert!(overload.trade_count >= 30 * 10_000 * 95 / 100, "{overload:?}");
+    }
+}
+
+#[test]
+fn keep_the_throughput_between_distant_sites() {
+    for round_trip_ms in [80, 400] {
+        let (auction_ms, ledger_latency_ms) = (AUCTION_MS + 2 * round_trip_ms, 300 + 6 * round_trip_ms);
+        let mut model = Model { auction_ms, round_trip_ms, ..Model::new(10_000, ledger_latency_ms) };
+
+        let below_capacity = model.offer_orders(9_000, 20_000);
+        model.offer_orders(20_000, 20_000);
+        let overload = model.offer_orders(20_000, 30_000);
+
+        assert_eq!(below_capacity.refusal_count, 0, "round_trip_ms {round_trip_ms}");
+        assert!(
+            below_capacity.max_latency_ms <= auction_ms + ledger_latency_ms + BLOCK_INTERVAL_MS,
+            "{below_capacity:?}"
+        );
+        assert!(
+            overload.trade_count >= 30 * 10_000 * 95 / 100,
+            "round_trip_ms {round_trip_ms}: {overload:?}"
+        );
     }
 }
 
