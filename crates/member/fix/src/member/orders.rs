@@ -40,7 +40,7 @@ struct OpenOrder {
     stored: Logged<StoredOrder>,
     /// The submission that has no reply yet.
     call_id: Option<u64>,
-    /// Whether the last cancellation found no such order at the gateway.
+    /// Whether the last cancellation found no order at the gateway that is known to have these terms.
     is_unknown: bool,
     /// Whether the record is from an earlier process, which may have reported the order's end.
     is_restored: bool,
@@ -299,10 +299,18 @@ impl Member {
             return;
         };
         open.call_id = None;
-        open.is_unknown = matches!(reply, Err(ApiError { code: ErrorCode::NotFound, .. }));
         let stored = open.stored.value.clone();
+        // A cancellation compares no terms, so it may have found an order with which this one conflicts.
+        let is_uncompared = !open.is_unknown
+            && matches!(
+                *stored,
+                StoredOrder { order: Some(_), phase: Phase::Unacknowledged, cancellation_id: Some(_), .. }
+            );
+        open.is_unknown =
+            reply.as_ref().map_or_else(|error| error.code == ErrorCode::NotFound, |_| is_uncompared);
         self.orders.deferred.remove(&nullifier);
         match reply {
+            Ok(_) if is_uncompared => self.orders.unsubmitted.push(nullifier),
             Ok(Reply::Order(report)) => {
                 let state = report.status.state;
                 if stored.cancellation_id.is_some()
@@ -509,7 +517,13 @@ impl Member {
         let execution_id = self.session.create_unique_id(context);
         let report = stored.create_reporter(context, nullifier).create_rejection(execution_id, reason, text);
         self.session.send_report(context, report, false);
-        self.reject_cancellation(context, nullifier, &stored, Status::Rejected);
+        if matches!(reason, OrderRejectReason::DuplicateOrder) && stored.cancellation_id.is_some() {
+            // The cancellation names the id, and so the order that holds it.
+            let cancellation = StoredOrder { order: None, phase: Phase::Unacknowledged, ..(*stored).clone() };
+            self.queue_order(context, nullifier, cancellation);
+        } else {
+            self.reject_cancellation(context, nullifier, &stored, Status::Rejected);
+        }
     }
 
     /// Reports a final failure, or a trade whose fill was reported before this order's message.
@@ -523,7 +537,7 @@ impl Member {
         match *state {
             OrderState::Failed { failure: Failure::Duplicate, .. } if has_terms => {
                 let text = "an earlier order with this ClOrdID has traded";
-                self.reject_order(context, nullifier, OrderRejectReason::DuplicateOrder, text);
+                return self.reject_order(context, nullifier, OrderRejectReason::DuplicateOrder, text);
             }
             OrderState::Failed { failure: Failure::Duplicate, .. } => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Filled)

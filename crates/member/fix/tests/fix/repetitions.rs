@@ -242,3 +242,15 @@ fn answer_a_copy_of_a_cancelled_order_with_its_status() {
 
     fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=cancelled"]);
 }
+
+#[test]
+fn reject_a_conflicting_order_whose_cancellation_follows_at_once() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    settle_order(&mut fixture, &mut client, &format!("{FX_ORDER}|11=A1"));
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+
+    fixture.expect_messages(&client, &["150=8|103=6", "35=9|11=C1|39=2|102=0"]);
+}

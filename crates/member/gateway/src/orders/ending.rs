@@ -24,10 +24,14 @@ impl Orders {
         else {
             return;
         };
-        order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
+        // Until the gateway has caught up, a restored order may have a trade that an earlier process has reported.
+        if context.complete.is_some() {
+            order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
+        }
         context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
         let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
-            && self.schedule_revocation(context, nullifier);
+            && (self.schedule_revocation(context, nullifier)
+                || self.revoke_restored_attempt(context, nullifier));
         if !is_revoked {
             self.set_phase(context, nullifier, Phase::Failed);
         }

@@ -8,7 +8,7 @@ use vireo_protocol::Nullifier;
 use vireo_wallet::GroupId;
 
 use super::{Orders, Phase, funding::compute_needs, terms::validate_hosted_order};
-use crate::{accounts::Holder, context::Context, storage::LogRecord};
+use crate::{accounts::Holder, api::Failure, context::Context, storage::LogRecord};
 
 /// An order's nullifier, and the notes of one of its attempts.
 pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
@@ -46,7 +46,9 @@ impl Orders {
     pub(super) fn reserve_restored_inputs(&mut self, context: &mut Context) {
         for (nullifier, inputs) in std::mem::take(&mut self.restored_inputs.attempts).into_iter().rev() {
             if let Some(order) = self.orders.get_mut(&nullifier)
-                && matches!(order.phase, Phase::Restored)
+                && (matches!(order.phase, Phase::Restored)
+                    || (order.stored.failure == Some(Failure::Cancelled)
+                        && order.stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()))
                 && !self.restored_inputs.holders.contains(&nullifier)
                 && let Ok(limits) = validate_hosted_order(context, order.account, &order.stored.order)
             {
@@ -55,8 +57,18 @@ impl Orders {
                 if allocator.restore_reservation(Holder::Order(nullifier), &needs, &inputs) {
                     (order.limits, order.inputs) = (limits, inputs);
                     self.restored_inputs.holders.insert(nullifier);
+                    if order.stored.failure.is_some() {
+                        self.revoke_restored_attempt(context, nullifier);
+                    }
                 }
             }
         }
+    }
+
+    /// Returns whether the order holds the notes of an earlier process's attempt, which is then revoked.
+    pub(super) fn revoke_restored_attempt(&mut self, context: &Context, nullifier: Nullifier) -> bool {
+        self.restored_inputs.holders.remove(&nullifier)
+            && self.orders[&nullifier].stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()
+            && self.revocations.insert((context.now_ms, nullifier))
     }
 }

@@ -222,3 +222,38 @@ fn trade_no_copy_of_an_order_that_was_submitted_as_cancelled() {
     assert_eq!(state, OrderState::Failed { failure: Failure::Cancelled, is_final: true });
     assert_eq!((fixture.auctions.len(), fixture.count_trades()), (0, 0));
 }
+
+#[test]
+fn revoke_the_attempt_of_an_order_that_is_cancelled_just_after_a_restart() {
+    for delay_ms in [0, 30] {
+        let mut fixture = Fixture::with_instruction_nodes(10).fund_members();
+        fixture.set_venues_paused(true);
+        fixture.submit_order(&create_long_order("a")).unwrap();
+        fixture.run_for(100);
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(delay_ms);
+
+        fixture.cancel_order("a").unwrap();
+        fixture.run_for(500);
+        fixture.set_venues_paused(false);
+
+        assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
+    }
+}
+
+#[test]
+fn report_no_failure_of_a_settled_order_that_is_cancelled_while_the_gateway_catches_up() {
+    let mut fixture = Fixture::new_funded(11);
+    let gateway = get_gateway(CLIENT);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    let copy = fixture.simulation.copy_disk(gateway);
+    let trade = fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.simulation.restore_disk(gateway, copy);
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(fixture.cancel_order("a"), Ok(OrderState::Traded(trade)));
+
+    fixture.run_for(5_000);
+    let statuses = fixture.list_order_statuses("a");
+    assert!(statuses.iter().all(|status| !matches!(status.state, OrderState::Failed { .. })), "{statuses:?}");
+}

@@ -63,7 +63,7 @@ pub(crate) struct QuoteRequest {
     lines: Vec<RequestLine>,
     /// The date to which the interest accrues, as `YYYY-MM-DD`. Around a roll it can be the previous business date.
     settlement_date: String,
-    /// By the gateway's clock. The auction closes no later, so leave time for the answer to reach the venue.
+    /// By the gateway's clock. An answer that reaches the gateway by then takes part in the auction.
     #[schema(format = DateTime)]
     deadline: String,
     /// Whether the client sees the price first, and may accept it at any time within its lifetime.
