@@ -27,8 +27,6 @@ pub struct Exposure {
     deadlines_ms: BTreeMap<String, u64>,
     /// The quotes that cannot trade, by order digest and dealer.
     ended_quotes: BTreeMap<(Digest, String), QuoteState>,
-    /// The quotes that have been sent to a venue, by order digest and dealer.
-    signed_quotes: BTreeSet<(Digest, String)>,
 }
 
 impl Oracle {
@@ -51,8 +49,7 @@ impl Oracle {
     }
 
     /// Checks a quote that a gateway sends for the first time.
-    pub(super) fn check_new_quote(&mut self, order_digest: Digest, dealer: &str) -> CheckResult {
-        self.exposure.signed_quotes.insert((order_digest, dealer.to_owned()));
+    pub(super) fn check_new_quote(&self, dealer: &str) -> CheckResult {
         require!(P12, !self.is_stopped(dealer), "{dealer} quotes under its kill switch");
         Ok(())
     }
@@ -85,20 +82,6 @@ impl Oracle {
             "{order_id} traded at ledger_time_ms {ledger_time_ms}, after its deadline {deadline_ms:?}"
         );
         Ok(())
-    }
-
-    /// Records that `dealer` is asked for a quote.
-    ///
-    /// A restarted gateway cannot tell a repeated request from a new one. If the earlier answer was late and no quote
-    /// has been signed, the dealer's next answer is another quote, to which `Late` does not apply.
-    pub fn record_request(&mut self, order_digest: Digest, dealer: &str) {
-        let key = (order_digest, dealer.to_owned());
-        if self.exposure.ended_quotes.get(&key) == Some(&QuoteState::Late)
-            && !self.exposure.signed_quotes.contains(&key)
-            && self.has_gateway_restart(dealer)
-        {
-            self.exposure.ended_quotes.remove(&key);
-        }
     }
 
     pub fn record_quote_state(&mut self, order_digest: Digest, dealer: &str, state: QuoteState) {

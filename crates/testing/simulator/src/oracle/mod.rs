@@ -140,7 +140,7 @@ impl Oracle {
                         if self.notes.record_response(order_digest, response)
                             && let Some(dealer) = quoting_dealer
                         {
-                            self.check_new_quote(order_digest, dealer)?;
+                            self.check_new_quote(dealer)?;
                         }
                     }
                 }

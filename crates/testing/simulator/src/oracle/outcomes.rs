@@ -6,8 +6,7 @@ use vireo_protocol::compute_order_nullifier;
 use super::{Oracle, notes::Holdings};
 use crate::{
     Counter, Promise,
-    directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_member, get_name},
-    plan::FaultKind,
+    directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_name},
     report::{CheckResult, require},
     workload::PlannedOrder,
 };
@@ -49,13 +48,6 @@ impl Oracle {
     /// Returns whether `dealer` is correct and certain to answer the request of `planned`.
     fn is_reliable(&self, dealer: &str, planned: &PlannedOrder) -> bool {
         dealer != LYING_DEALER && !self.workload.has_kill_switch(dealer, planned)
-    }
-
-    pub(super) fn has_gateway_restart(&self, member: &str) -> bool {
-        self.plan.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback)
-                && fault.nodes.iter().any(|node| get_key(node) == get_member(member).gateway)
-        })
     }
 
     fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
