@@ -8,5 +8,6 @@
   have answered.
 - **Cost:** one scan of the recent archive at a start, and at most 1,024 fetches in 500 ms.
 - **Not fixed:** a venue keeps a notice only for the attempt's lifetime plus a challenge period, so a longer outage still loses
-  the quotes.
+  the quotes. Any time limit only moves the loss, and the ledger has no losing quote. A fix needs a durable mailbox for each gateway at every decision
+  node, which was not built. `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute` is expected to fail.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`.

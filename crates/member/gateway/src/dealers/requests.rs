@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
-use vireo_protocol::{VenueId, compute_order_digests};
+use vireo_protocol::{DateBound, VenueId, compute_order_digests};
 use vireo_prover::create_venue_decline;
 use vireo_runtime::Budget;
 
@@ -53,6 +53,17 @@ fn is_request_live(context: &Context, request: &Request) -> bool {
 
 pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
     expiry_ms < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS
+}
+
+/// Returns whether `bound` can end before both the business date and an attempt that is not short.
+fn is_narrow_bound(context: &Context, bound: DateBound) -> bool {
+    let Some(header) = context.ledger.get_header() else { return true };
+    let expiry_ms =
+        header.ledger_time_ms.saturating_add(bound.max_wall_time_ms.saturating_sub(header.wall_time_ms));
+    let ends_with_date =
+        context.find_date_bound().is_some_and(|widest| bound.max_wall_time_ms >= widest.max_wall_time_ms);
+    bound.max_change_count < context.configuration.get_change_count()
+        || (has_short_lifetime(context, expiry_ms) && !ends_with_date)
 }
 
 /// Declines to one decision node of `venue`, and stores nothing. No other venue accepts the decline.
@@ -215,8 +226,7 @@ impl Dealers {
         let authorization = &request.authorization.body;
         let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
         // Like a short lifetime, a narrow bound lets the client keep a match from trading.
-        let has_narrow_bound =
-            authorization.date_bound.is_some_and(|bound| Some(bound) != context.find_date_bound());
+        let has_narrow_bound = authorization.date_bound.is_some_and(|bound| is_narrow_bound(context, bound));
         if !self.requests.contains_key(&digest) {
             // A change has voided the attempt, and the client's gateway repeats it.
             if context.is_date_bound_exceeded(authorization.date_bound) {

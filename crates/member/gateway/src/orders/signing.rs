@@ -24,6 +24,8 @@ use crate::{
 const ATTEMPTS_PER_JOB: usize = 64;
 /// How often an order that requires a date bound checks whether the gateway knows the current date.
 const DATE_POLL_INTERVAL_MS: u64 = 100;
+/// How much longer an attempt is valid on wall time than on ledger time, which slow blocks delay.
+const WALL_TIME_MARGIN_MS: u64 = 3_000;
 
 /// An order's nullifier, and the number of one of its attempts.
 pub(crate) type AttemptId = (Nullifier, u16);
@@ -72,6 +74,16 @@ impl Orders {
         {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
         }
+        // A halt stops ledger time, and must not prolong the attempt.
+        let date_bound = configuration.get_rules().allows_date_bounds().then(|| {
+            let duration_ms =
+                (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS).min(open.bounds.stop_ms - context.now_ms);
+            let max_wall_time_ms = self.wall_clock.estimate_time_ms(context.now_ms) + duration_ms;
+            date_bound.map_or(DateBound { max_change_count: u32::MAX, max_wall_time_ms }, |bound| DateBound {
+                max_wall_time_ms: bound.max_wall_time_ms.min(max_wall_time_ms),
+                ..bound
+            })
+        });
         let (client, path_count) = (open.stored.client, open.stored.order.path_count);
         // The member's venue list may have changed while the order waited for notes.
         if check_path_count(context, open.account, path_count).is_err() {

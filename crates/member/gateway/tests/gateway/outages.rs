@@ -123,6 +123,54 @@ fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
 }
 
 #[test]
+#[should_panic(expected = "the venue has dropped the quotes")]
+fn archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute() {
+    let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+
+    fixture.run_for(60_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(3_000);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+
+    let events = fixture.committee.list_events();
+    let trades = events.iter().filter_map(|event| match event {
+        Event::TradeSettled(effects) => Some(&**effects),
+        _ => None,
+    });
+    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    assert!(!notices.is_empty(), "the venue has dropped the quotes");
+}
+
+/// The mock committee executes what it has stored however old it is, as a lying leader can.
+#[test]
+fn trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it() {
+    for lifetime_ms in [None, Some(MAX_LIFETIME_MS)] {
+        let mut fixture = Fixture::with_instruction_nodes(6).fund_members();
+        fixture.run_for(1_000);
+        fixture.committee.set_halted(true);
+        fixture.submit_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) }).unwrap();
+        fixture.run_for(1_000);
+        if lifetime_ms.is_some() {
+            fixture.cancel_order("a").unwrap();
+        }
+        fixture.simulation.crash_node(get_gateway(CLIENT));
+
+        fixture.run_for(40_000);
+        fixture.committee.set_halted(false);
+        fixture.run_for(3_000);
+
+        assert_eq!(fixture.count_trades(), 0, "with lifetime_ms {lifetime_ms:?}");
+        assert_eq!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })), 1);
+    }
+}
+
+#[test]
 fn repeat_a_defence_that_no_settlement_node_received_during_a_long_halt() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
     let claim = create_claim(&mut fixture);
