@@ -17,7 +17,7 @@ use crate::{
         NewOrder, OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
     },
     context::{CallResult, Caller, Context, create_argument_error},
-    orders::compare_with_trade,
+    orders::{compare_with_trade, get_closed_order},
     payments::PaymentRequest,
     trades::{create_trade_status, create_trade_updates, update_trade_status},
 };
@@ -47,6 +47,7 @@ enum Purpose {
     Original {
         account: AccountIndex,
         order: NewOrder,
+        is_check: bool,
     },
     /// The first event of a finished trade, and then its final event if that is another.
     Trade {
@@ -221,9 +222,10 @@ impl Reads {
         account: AccountIndex,
         order: NewOrder,
         sequence: u64,
+        is_check: bool,
     ) -> CallResult {
         let query = create_records_query(context, account, sequence, 1);
-        self.start_read(context, caller, query, Purpose::Original { account, order })
+        self.start_read(context, caller, query, Purpose::Original { account, order, is_check })
     }
 
     /// Rebuilds the report of a finished order from the events of its trade.
@@ -305,8 +307,12 @@ impl Reads {
             Purpose::Trade { account, order_id, status, final_sequence } => {
                 (account, order_id, status, final_sequence)
             }
-            Purpose::Original { account, order } => {
-                return compare_with_trade(context, self, caller, account, order, &receipt);
+            Purpose::Original { account, order, is_check } => {
+                compare_with_trade(context, account, &order, &receipt)?;
+                if is_check {
+                    return Ok(Some(Reply::OrderChecked { is_new: false }));
+                }
+                return get_closed_order(context, self, caller, account, order.order_id);
             }
             Purpose::Receipts { max_count } => {
                 receipts.truncate(max_count);

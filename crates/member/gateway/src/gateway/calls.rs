@@ -132,7 +132,9 @@ impl GatewayCore {
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {
                 orders.accept_price(context, reads, caller, account, order_id, (dealer, quote_id))
             }
-            Call::CheckOrder { order, .. } => orders.check_order(context, account, &order),
+            Call::CheckOrder { order, .. } => {
+                orders.check_order_on_ledger(context, reads, caller, account, order)
+            }
             Call::CancelOrder { order_id, .. } => {
                 orders.cancel_order(context, reads, caller, account, order_id)
             }

@@ -53,7 +53,7 @@ impl Orders {
             return self.accept_order(context, caller, account, nullifier, order);
         };
         if let (None, Some(sequence)) = (fingerprint, first_sequence) {
-            return reads.read_original(context, caller, account, order, sequence);
+            return reads.read_original(context, caller, account, order, sequence, false);
         }
         check_repetition(&order, fingerprint, None)?;
         self.get_order(context, reads, caller, account, order.order_id)
@@ -131,6 +131,23 @@ impl Orders {
         Ok(None)
     }
 
+    /// Like [`Self::check_order`], and also compares `order` with a trade whose terms only the ledger has.
+    pub fn check_order_on_ledger(
+        &self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+    ) -> CallResult {
+        match self.find_original(context, account, &compute_nullifier(context, account, &order.order_id)) {
+            Some((None, Some(sequence))) => {
+                reads.read_original(context, caller, account, order, sequence, true)
+            }
+            _ => self.check_order(context, account, &order),
+        }
+    }
+
     pub fn check_order(&self, context: &Context, account: AccountIndex, order: &NewOrder) -> CallResult {
         let nullifier = compute_nullifier(context, account, &order.order_id);
         let original = self.find_original(context, account, &nullifier);
@@ -175,23 +192,21 @@ impl Orders {
     }
 }
 
-/// Answers a repeated `order` of which the gateway knows only `receipt`, the first event of its id's trade.
+/// Fails unless `order` repeats the one of which the gateway knows only `receipt`, the first event of its id's trade.
 pub(crate) fn compare_with_trade(
     context: &mut Context,
-    reads: &mut Reads,
-    caller: Caller,
     account: AccountIndex,
-    order: NewOrder,
+    order: &NewOrder,
     receipt: &Arc<Receipt>,
-) -> CallResult {
+) -> Result<(), ApiError> {
     let (keys, nullifier) =
         (&*context.accounts[account].keys, compute_nullifier(context, account, &order.order_id));
     let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
     let trade = create_trade_status(&context.market, keys.get_account(), receipt, &opened[0]);
     let original = open_fingerprint(&keys.viewing_key, receipt);
-    check_repetition(&order, original, trade.as_ref())?;
+    check_repetition(order, original, trade.as_ref())?;
     // Later events of the trade name the order again.
-    let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(&order));
+    let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(order));
     if let Some(trade) = context.accounts[account].update_pending_trades().get_mut(&nullifier) {
         trade.order = Some(OrderIdentity { order_id, fingerprint });
     } else if let Some(finished) = context.finished.get(&nullifier) {
@@ -201,11 +216,11 @@ pub(crate) fn compare_with_trade(
             Some(order_id.into()),
         );
     }
-    get_closed_order(context, reads, caller, account, order.order_id)
+    Ok(())
 }
 
 /// Reports an order that has traded or has finally failed.
-fn get_closed_order(
+pub(crate) fn get_closed_order(
     context: &mut Context,
     reads: &mut Reads,
     caller: Caller,

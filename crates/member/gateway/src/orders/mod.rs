@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use admission::Admission;
 use attempt::Attempt;
-pub(crate) use calls::{compare_with_trade, list_order_ids};
+pub(crate) use calls::{compare_with_trade, get_closed_order, list_order_ids};
 use foldhash::HashMap;
 use funding::compute_needs;
 pub(crate) use lifetime::Lifetime;

@@ -204,3 +204,21 @@ fn report_an_open_order_after_the_loss_of_its_disk() {
     let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
     fixture.send_call(CLIENT, call).expect("the open order has vanished");
 }
+
+#[test]
+fn check_an_order_against_its_trade_on_an_empty_disk() {
+    let mut fixture = Fixture::new_funded(10);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let results = [2 * MILLION, MILLION].map(|quantity| {
+        let order = create_order("a", quantity, Mode::Proven);
+        fixture
+            .send_call(CLIENT, Call::CheckOrder { member: parse_member(CLIENT), order })
+            .map_err(|error| error.code)
+    });
+
+    assert_eq!(results, [Err(ErrorCode::Conflict), Ok(Reply::OrderChecked { is_new: false })]);
+}
