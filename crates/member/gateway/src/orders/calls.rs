@@ -243,11 +243,7 @@ pub(crate) fn get_closed_order(
         }
         None => {
             check_id("order_id", &order_id)?;
-            let count = context.finished.max_entry_count;
-            let message = format!(
-                "order_id {order_id:?} is unknown, or failed before the gateway's last {count} finished orders"
-            );
-            Err(ApiError::new(ErrorCode::NotFound, message))
+            Err(ApiError::new(ErrorCode::NotFound, format!("order_id {order_id:?} is unknown")))
         }
     }
 }
