@@ -108,13 +108,14 @@ impl Dealers {
         let waiting_quotes: Vec<_> =
             self.share_times.iter().filter(|entry| entry.2 == dealer).copied().collect();
         for (_, digest, _) in waiting_quotes {
-            let answer = self.find_answer(&digest, dealer);
-            let Some(answer) = answer.filter(|answer| answer.state == Some(QuoteState::Waiting)) else {
+            if self.get_state(&digest, dealer) != Some(QuoteState::Waiting) {
                 continue;
-            };
+            }
+            let start_ms = self.estimate_start_ms(context, &digest);
+            let answer = self.find_answer(&digest, dealer).expect("the quote is waiting");
             let (limits, prices) = (&context.accounts[dealer].controls.limits, answer.prices.clone());
             let lifetime_ms = limits.quote_lifetime_ms.unwrap_or(u64::MAX);
-            let expiry_ms = context.estimate_ledger_time_ms().saturating_add(lifetime_ms);
+            let expiry_ms = start_ms.saturating_add(lifetime_ms);
             if expiry_ms < answer.expiry_ms {
                 answer.expiry_ms = expiry_ms;
                 self.quote_expiries.insert((expiry_ms, digest, dealer));

@@ -143,6 +143,8 @@ pub(crate) struct Dealers {
     ended_requests: EndedRequests,
     /// When every quote from before this gateway started has expired. It is 0 if no account had events by then.
     recovery_end_ms: Option<u64>,
+    /// The ledger time of the latest complete block, and the local time at which it became complete.
+    latest_block_times_ms: (u64, u64),
     /// The latest expiry of an order that may have been quoted before this gateway started.
     max_earlier_expiry_ms: u64,
     /// Without it, every dealer counts as connected.

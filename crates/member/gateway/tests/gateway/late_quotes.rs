@@ -187,3 +187,37 @@ fn lease_no_note_of_an_extended_auction_while_others_are_free() {
         |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
     assert_eq!(fixture.count_events(is_collision), 0);
 }
+
+fn check_short_quote_wins_without_ledger(outage_ms: u64) {
+    let mut fixture = Fixture::new_funded(9);
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    let gateway = get_gateway(DEALERS[1]);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway || envelope.channel != Channel::LedgerResponse
+    });
+    fixture.run_for(outage_ms);
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    let OrderState::Traded(trade) = fixture.wait_for_state("a", OrderStatus::is_final) else {
+        panic!("no trade")
+    };
+    assert_eq!(trade.counterparty, Some(parse_member(DEALERS[1])), "the best quote did not trade");
+    let quotes = fixture.auctions[0].1.responses.iter().filter_map(|response| response.as_quote());
+    let expiry_ms = quotes.map(|quote| quote.authorization.body.expiry_ms).min().unwrap();
+    assert!(expiry_ms <= trade.accepted.ledger_time_ms + 2_000);
+}
+
+#[test]
+fn count_a_quotes_lifetime_from_its_order_while_its_gateway_is_cut_off_from_the_ledger() {
+    check_short_quote_wins_without_ledger(6_000);
+}
+
+#[test]
+#[should_panic(expected = "the best quote did not trade")]
+fn keep_the_best_quote_of_a_gateway_that_is_cut_off_from_the_ledger_for_long() {
+    check_short_quote_wins_without_ledger(15_000);
+}
