@@ -1,5 +1,6 @@
 //! Tests of the store against a ledger in memory.
 
+mod collisions;
 mod holdings;
 mod model;
 mod public;

@@ -172,3 +172,19 @@ fn keep_the_best_quote_if_two_leaders_in_turn_delay_it_past_its_expiry() {
 
     check_best_dealer_wins(&mut fixture, "a");
 }
+
+#[test]
+#[should_panic(expected = "a late answer wins")]
+fn accept_no_answer_that_a_dealer_gives_after_the_quote_timeout_while_its_gateway_is_paused() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.prices.remove(DEALERS[1]);
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_for(200);
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.run_for(2_500);
+    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+
+    answer_latest_request(&mut fixture, DEALERS[1], &["99.5"]);
+
+    assert_eq!(wait_for_winner(&mut fixture, "a").as_deref(), Some(DEALERS[0]), "a late answer wins");
+}
