@@ -7,8 +7,13 @@
 **Fix.** The gateway announces a revocation. The coordinator then confirms the notes no earlier than 1 s later, once for each auction. A message that simply ends the
 auction was rejected: a modified gateway could reopen it elsewhere, and so hold an option on the quotes.
 
-**Cost.** One more message type, and repeated reads of those notes for 1 s.
+A cancellation between the auction's close and the arrival of its notice still counted. So the coordinator now answers if the auction has closed, and the gateway then leaves
+the match 1.5 s to reach the ledger. It waits two round trips for that answer, from 30 to 200 ms.
 
-**Open.** A cancellation between the auction's close and the arrival of its notice still counts, as does one whose coordinator ignores the announcement.
+**Failed.** Waiting the 1.5 s unless the coordinator confirmed an open auction. With a paused venue and a crash in that time, a cancelled order traded.
 
-**Test.** `refuse_no_match_of_a_client_that_cancels_during_its_auctions`. `refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives` is expected to fail.
+**Cost.** Two more messages, that wait before each revocation, and repeated reads of those notes for 1 s.
+
+**Open.** A cancellation still counts if its coordinator is slow or ignores the announcement, or if the match or the revocation takes longer than its wait.
+
+**Tests.** `refuse_no_match_of_a_client_that_cancels_during_its_auctions` and `refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives`.

@@ -132,6 +132,8 @@ pub enum OrderRefusal {
     },
     /// Precedes a timeout if the gateway of a dealer without a response has recently disconnected.
     DealerDisconnected,
+    /// Answers a [`ToVenue::Revoking`] if the auction has closed, so that a match may be on its way to the ledger.
+    Closed,
 }
 
 /// From a decision node to a gateway.

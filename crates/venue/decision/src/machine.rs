@@ -7,7 +7,7 @@ use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{
     Market,
-    messages::{ToMember, ToVenue},
+    messages::{OrderRefusal, ToMember, ToVenue},
 };
 use vireo_market_sync::MarketCore;
 use vireo_metrics::Report;
@@ -192,6 +192,12 @@ impl DecisionCore {
             ToVenue::Price(_) if !context.quotas.admit_price_message(context.now_ms, sender) => return,
             ToVenue::Price(message) => return relay_price(context, sender, message),
             ToVenue::Revoking { order_digest } => {
+                let closed_client = (auctioneer.find_closed_auction(&order_digest))
+                    .map(|tracked| tracked.get_order().get_authorization().client)
+                    .or_else(|| Some(endorser.get_store().list_trades(order_digest).next()?.client));
+                if closed_client.and_then(|client| context.committee.find_gateway(&client)) == Some(sender) {
+                    context.send(sender, &ToMember::Refused { order_digest, refusal: OrderRefusal::Closed });
+                }
                 return auctioneer.await_revocation(context, sender, &order_digest);
             }
             ToVenue::Certificate(certificate) => {

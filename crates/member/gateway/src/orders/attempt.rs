@@ -136,7 +136,7 @@ impl Attempt {
                 context.venues.record_busy(sender.venue, context.now_ms + delay_ms);
                 path.set_outcome(context, &self.digest, AttemptOutcome::Busy(sender));
             }
-            OrderRefusal::Busy { .. } => {}
+            OrderRefusal::Busy { .. } | OrderRefusal::Closed => {}
             OrderRefusal::DealerDisconnected => {
                 self.has_dealer_outage = self.order.get_authorization().attempt < MAX_OUTAGE_RETRIES
             }

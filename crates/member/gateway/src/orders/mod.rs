@@ -145,6 +145,8 @@ pub(crate) struct Orders {
     stop_times: BTreeSet<(u64, Nullifier)>,
     /// Local times at which the last attempt of a stopped order is revoked.
     revocations: BTreeSet<(u64, Nullifier)>,
+    /// By the attempt's digest.
+    announced_revocations: BTreeMap<Digest, revocation::AnnouncedRevocation>,
     /// Exactly the orders in [`Phase::Failed`], by the ends of their leases.
     failed_orders: BTreeSet<(u64, Nullifier)>,
     /// The height at which the gateway caught up, and whether the restored orders have resumed since.
@@ -314,6 +316,9 @@ impl Orders {
         digest: &Digest,
         refusal: &OrderRefusal,
     ) {
+        if *refusal == OrderRefusal::Closed {
+            return self.defer_revocation(context.now_ms, sender, digest);
+        }
         self.update_attempt(context, digest, |attempt, context| {
             attempt.handle_refusal(context, sender, refusal)
         });

@@ -14,12 +14,23 @@ use super::{Orders, Phase};
 use crate::{
     accounts::{AccountIndex, Holder},
     context::{Completed, Completion, Context},
+    venues::DecisionNode,
 };
 
 /// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
 const MATCH_GRACE_MS: u64 = 1_500;
+/// Bounds the wait for a coordinator's report that the auction has closed. A crash during it loses the revocation.
+const MIN_REPLY_WAIT_MS: u64 = 30;
+const MAX_REPLY_WAIT_MS: u64 = 200;
 /// A running ledger would execute no payment before an attempt that expires within this time.
 const MIN_REMAINING_MS: u64 = 500;
+
+/// A revocation whose auction may have matched, with the notice still on its way.
+pub(super) struct AnnouncedRevocation {
+    nullifier: Nullifier,
+    due_ms: u64,
+    coordinators: Vec<DecisionNode>,
+}
 
 impl Orders {
     /// Returns whether the order has an attempt to revoke. Its notes must then stay reserved.
@@ -28,11 +39,25 @@ impl Orders {
         let is_live = self.admission.is_stalled(context.now_ms)
             || attempt.order.get_authorization().expiry_ms
                 > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
-        if is_live {
-            self.announce_spent_notes(context, &nullifier);
+        let coordinators = if is_live { self.announce_spent_notes(context, &nullifier) } else { Vec::new() };
+        let mut due_ms =
+            attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
+        if !coordinators.is_empty() {
+            due_ms += (2 * context.venues.get_round_trip_ms()).clamp(MIN_REPLY_WAIT_MS, MAX_REPLY_WAIT_MS);
+            self.announced_revocations
+                .insert(attempt.digest, AnnouncedRevocation { nullifier, due_ms, coordinators });
         }
-        let due_ms = attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
         is_live && self.revocations.insert((due_ms, nullifier))
+    }
+
+    /// Gives the attempt `digest` the time of a match, since its coordinator has closed the auction.
+    pub(super) fn defer_revocation(&mut self, now_ms: u64, sender: DecisionNode, digest: &Digest) {
+        if let Some(announced) = self.announced_revocations.get(digest)
+            && announced.coordinators.contains(&sender)
+            && self.revocations.remove(&(announced.due_ms, announced.nullifier))
+        {
+            self.revocations.insert((now_ms + MATCH_GRACE_MS, announced.nullifier));
+        }
     }
 
     /// Handles the match of the member's own quote for `order_digest`, which may spend the notes of its open orders.
@@ -46,20 +71,25 @@ impl Orders {
     }
 
     /// A dealer counts a match on spent notes against the client, so no coordinator may make one.
-    fn announce_spent_notes(&self, context: &mut Context, nullifier: &Nullifier) {
+    ///
+    /// Returns the coordinators that it has told.
+    fn announce_spent_notes(&self, context: &mut Context, nullifier: &Nullifier) -> Vec<DecisionNode> {
         let Some(Phase::Attempting(attempt)) = self.orders.get(nullifier).map(|order| &order.phase) else {
-            return;
+            return Vec::new();
         };
-        let venues = attempt.order.get_authorization().venues.iter();
+        let (venues, mut coordinators) = (attempt.order.get_authorization().venues.iter(), Vec::new());
         for &venue in venues.filter(|_| attempt.matched.is_none()) {
             if let Some(index) = context.venues.get_link(venue).get_coordinator(&attempt.digest) {
                 let coordinator = context.configuration.venues[usize::from(venue)].decision_nodes[index];
                 context.effects.outbox.send(coordinator, &ToVenue::Revoking { order_digest: attempt.digest });
+                coordinators.push(DecisionNode { venue, index });
             }
         }
+        coordinators
     }
 
     pub(super) fn revoke_attempts(&mut self, context: &mut Context) {
+        self.announced_revocations.retain(|_, announced| context.now_ms < announced.due_ms);
         while let Some(&(_, nullifier)) =
             self.revocations.first().filter(|(due_ms, _)| *due_ms <= context.now_ms)
         {

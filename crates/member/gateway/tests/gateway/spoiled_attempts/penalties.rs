@@ -202,7 +202,6 @@ fn refuse_no_quote_of_two_small_orders_on_a_single_note() {
 }
 
 #[test]
-#[should_panic(expected = "the refusal counts against the client")]
 fn refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives() {
     let mut fixture = Fixture::new_funded(7);
     let gateway = get_gateway(CLIENT);
