@@ -5,6 +5,7 @@
 
 mod block_tree;
 mod coalition;
+mod delayed_links;
 mod history;
 mod restarts;
 mod schedule;
@@ -30,6 +31,7 @@ use vireo_prover::testing::{OPENING_BOND, derive_test_key};
 use self::{
     block_tree::BlockTree,
     coalition::Coalition,
+    delayed_links::delay_links,
     history::{History, Stage},
     restarts::{DiskAction, Restarts},
     schedule::{Schedule, Tactic},
@@ -108,6 +110,7 @@ struct Run {
     /// Stops before `network` releases its ports.
     _coalition: ThreadGuard<mpsc::Sender<()>>,
     network: Network,
+    _relays: Option<tokio::runtime::Runtime>,
     schedule: Schedule,
     transcript: Arc<Mutex<Transcript>>,
     restarts: Restarts,
@@ -120,6 +123,9 @@ struct Run {
 impl Run {
     fn start(workload: &Workload, schedule: Schedule, disk_actions: &'static [DiskAction]) -> Self {
         let mut network = Network::create(workload.configuration.clone());
+        // A fork needs every correct node to form its own notarization before the other group's arrives.
+        let _relays = (schedule.liars.len() > SETTLEMENT_FAULT_BOUND)
+            .then(|| delay_links(&network, &schedule.correct_nodes));
         let transcript = Arc::<Mutex<Transcript>>::default();
         let tree = BlockTree::new(workload.configuration.clone(), workload.list_submissions());
         let _coalition = Coalition::start(&network, schedule.clone(), tree, transcript.clone());
@@ -127,6 +133,7 @@ impl Run {
         Self {
             _coalition,
             network,
+            _relays,
             schedule,
             transcript,
             restarts: Restarts::new(disk_actions),
