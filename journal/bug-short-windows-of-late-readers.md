@@ -1,0 +1,21 @@
+# Clients saw challenge windows under their length
+
+**Found by** the reference checker, which counts a window from the client's own observation of the claim.
+
+**Runs.** Nine small scenarios ran once on `f7809f2`, at a load average of 85 to 120 on 32 cores. The reference checker applies to seven of them, and passed six:
+`wipe-gateways`, `kill-gateways`, `default-lifetime-kill-gateways`, `rollback`, `dual-path-same-notes` and `dual-path-partitioned`. `default-lifetime-kill-all` had 159 short rows,
+all in three blocks, 10 s after the restart, while the gateway worked off the backlog of the outage.
+
+| Height | Claims | Timestamp | First status at the client | Last short one | Window between the headers | Least window at the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| 139 | 2 | 26,245 ms | 26,716 ms | 26,887 ms | 20,169 ms | 19,637 ms |
+| 145 | 138 | 27,129 ms | 27,499 ms | 28,069 ms | 20,255 ms | 19,410 ms |
+| 147 | 14 | 27,562 ms | 28,069 ms | 28,123 ms | 20,154 ms | 19,667 ms |
+
+**Cause.** No window was short on the ledger. Block 145 had 445 trades of one gateway, whose statuses reached the client in five bursts over 570 ms, between
+hundreds of `overloaded` replies. A gateway applies a block in slices between its other inputs, which fits those bursts, but was not profiled. The settling
+blocks reached the client within 95 ms of their timestamps.
+
+**Not fixed.** The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
+([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.
+The stall after a gateway's lost disk, which caused gaps of seconds, [is fixed](bug-resubmission-blocks-events.md).
