@@ -17,7 +17,7 @@
 
 Each gateway has 1,025 versioned registers at every settlement node: one for the controls, and a ring of pages for failures. It writes to 11 nodes and
 reads 11, which share a correct one. It applies no ledger update, and so signs nothing, before it has read them and written its latest page again.
-That write replaces any that reached only a few nodes. A version is ledger time with random low bits. The running gateway copies registers to nodes that
+That write replaces any that reached only a few nodes. It also starts the process's [epoch](bug-failback-undid-a-standbys-controls.md), from which all its versions count. The running gateway copies registers to nodes that
 lack them. A failure that leaves the index keeps its reason and fingerprint in the entry that an old trade has.
 
 A reply about controls waits for the quorum for at most 2 s, since the kill switch must work in a halt. The log records which settings are not replicated.

@@ -87,6 +87,10 @@ impl GatewayCore {
                     _ => get_controls(context, caller, account),
                 }
             }
+            Call::GetControls { .. } if !context.replicas.is_restored() => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the gateway has yet to read the controls from the settlement nodes",
+            )),
             // The controls do not depend on the ledger, so they also work while it is unreachable.
             Call::GetControls { .. } => get_controls(context, caller, account),
             Call::SetDealerLimits { limits, .. } => {

@@ -26,8 +26,10 @@ const LIST_INTERVAL_MS: u64 = 30_000;
 /// A ciphertext has this size, or a larger power of two.
 const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
 pub(super) const TAG_BYTES: usize = 16;
-/// The low bits of a version are random, so that two processes never write the same one.
-const NONCE_BIT_COUNT: u32 = 20;
+/// A version has an epoch, a random byte and a count of writes.
+const EPOCH_SHIFT: u32 = 28;
+/// An epoch is at least the ledger time in this unit, so it also follows one whose first write reached no quorum.
+const EPOCH_UNIT_MS: u64 = 16;
 
 #[derive(Default)]
 struct NodeState {
@@ -97,11 +99,13 @@ impl RegisterClient {
         values
     }
 
-    /// Returns a version above `previous_version`. Ledger time also puts it above that of a write which reached only a
-    /// few nodes before its disk was lost.
-    pub(super) fn create_version(&self, ledger_time_ms: u64, previous_version: u64) -> u64 {
-        (ledger_time_ms.max((previous_version >> NONCE_BIT_COUNT) + 1) << NONCE_BIT_COUNT)
-            | (self.nonce % (1 << NONCE_BIT_COUNT))
+    /// Returns the first version of an epoch after that of `previous_version`. Later writes count up from it.
+    ///
+    /// Once a quorum has that version, every later process reads it and takes a higher epoch. So no write that has
+    /// reached only a few nodes, or only its own disk, outranks one of a later process.
+    pub(super) fn create_epoch(&self, ledger_time_ms: u64, previous_version: u64) -> u64 {
+        let epoch = (ledger_time_ms / EPOCH_UNIT_MS).max((previous_version >> EPOCH_SHIFT) + 1);
+        (epoch << EPOCH_SHIFT) | (u64::from(self.nonce as u8) << (EPOCH_SHIFT - u8::BITS))
     }
 
     pub(super) fn write_value(&mut self, index: u16, version: u64, content: &impl BorshSerialize) {

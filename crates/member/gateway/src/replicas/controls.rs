@@ -107,7 +107,7 @@ impl Context {
     /// Returns the accounts whose controls a later disk's copy has replaced.
     pub fn replicate_controls(&mut self) -> Vec<AccountIndex> {
         let mut changed_accounts = Vec::new();
-        if self.ledger.get_header().is_some() && self.replicas.client.check_read_quorum() {
+        if self.replicas.is_restored() {
             let min_version = self.replicas.controls.version + 1;
             for (_, version, copies) in
                 self.replicas.client.take_fetched_values(..=CONTROLS_INDEX, min_version)
@@ -116,7 +116,7 @@ impl Context {
             }
             self.finish_stage();
         }
-        let (ledger_time_ms, replicas) = (self.estimate_ledger_time_ms(), &mut self.replicas.controls);
+        let replicas = &mut self.replicas.controls;
         let replicated_count = matches!(replicas.stage, Stage::Idle).then_some(replicas.written_change_count);
         while let Some(PendingReply { caller, controls, .. }) = replicas.replies.pop_front_if(|reply| {
             reply.deadline_ms <= self.now_ms || Some(reply.change_number) <= replicated_count
@@ -124,7 +124,8 @@ impl Context {
             self.log.run_after_sync(SyncAction::Reply(caller, Reply::Controls(controls)));
         }
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
-            replicas.version = self.replicas.client.create_version(ledger_time_ms, replicas.version);
+            // That version is of this process's epoch, which a quorum has.
+            replicas.version = self.replicas.failures.applied_version.max(replicas.version + 1);
             replicas.stage =
                 Stage::Syncing(replicas.version, truncate_controls(self.accounts.list_controls()));
             replicas.written_change_count = replicas.change_count;

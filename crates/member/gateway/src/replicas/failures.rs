@@ -82,7 +82,10 @@ impl Context {
 
     /// Passes each failure that a quorum has stored to `apply_failure`, oldest first, also those of other disks.
     pub fn replicate_failures(&mut self, mut apply_failure: impl FnMut(&mut Self, FinalFailure)) {
-        if self.ledger.get_header().is_none() || !self.replicas.client.check_read_quorum() {
+        let Some(ledger_time_ms) = self.ledger.get_header().map(|header| header.ledger_time_ms) else {
+            return;
+        };
+        if !self.replicas.client.check_read_quorum() {
             return;
         }
         let has_adopted_pages = self.adopt_pages();
@@ -100,10 +103,11 @@ impl Context {
         }
         let replicas = &self.replicas.failures;
         if has_adopted_pages || !(replicas.is_restored || replicas.is_writing) {
-            self.write_page();
+            let previous_version = replicas.version.max(replicas.applied_version);
+            self.write_page(self.replicas.client.create_epoch(ledger_time_ms, previous_version));
         } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
             self.fill_page();
-            self.write_page();
+            self.write_page(self.replicas.failures.version + 1);
         }
     }
 
@@ -122,7 +126,10 @@ impl Context {
                     replicas.written_failures.push(failure.clone());
                 }
             }
-            (replicas.version, replicas.page) = (version, page);
+            replicas.version = version;
+            if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
+                replicas.page = page;
+            }
         }
         true
     }
@@ -142,12 +149,9 @@ impl Context {
         *next_write_ms = self.now_ms + if free_bytes > 0 { MIN_WRITE_INTERVAL_MS } else { 0 };
     }
 
-    fn write_page(&mut self) {
-        let ledger_time_ms = self.estimate_ledger_time_ms();
+    fn write_page(&mut self, version: u64) {
         let (client, replicas) = (&mut self.replicas.client, &mut self.replicas.failures);
-        replicas.version =
-            client.create_version(ledger_time_ms, replicas.version.max(replicas.applied_version));
-        client.write_value(replicas.page.get_index(), replicas.version, &replicas.page);
-        replicas.is_writing = true;
+        client.write_value(replicas.page.get_index(), version, &replicas.page);
+        (replicas.version, replicas.is_writing) = (version, true);
     }
 }

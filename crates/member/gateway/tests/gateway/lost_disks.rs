@@ -222,3 +222,38 @@ fn check_an_order_against_its_trade_on_an_empty_disk() {
 
     assert_eq!(results, [Err(ErrorCode::Conflict), Ok(Reply::OrderChecked { is_new: false })]);
 }
+
+#[test]
+fn keep_a_standbys_controls_on_a_disk_with_a_change_that_no_node_has_stored() {
+    let (mut fixture, gateway) = (Fixture::new_funded(11), get_gateway(CLIENT));
+    fixture.committee.set_halted(true);
+    fixture.run_for(3_000);
+    set_disconnected(&mut fixture, true);
+    set_kill_switch(&mut fixture, false);
+    let first_disk = fixture.simulation.copy_disk(gateway);
+    fixture.simulation.wipe_node(gateway);
+    fixture.run_for(100);
+    set_disconnected(&mut fixture, false);
+    fixture.simulation.restart_node(gateway);
+    let expected = set_controls(&mut fixture, true);
+    fixture.committee.set_halted(false);
+
+    fixture.simulation.restore_disk(gateway, first_disk);
+
+    assert_eq!(read_controls_after_restart(&mut fixture), expected);
+}
+
+#[test]
+fn show_no_controls_before_their_copies_have_been_read() {
+    let mut fixture = Fixture::new_funded(12);
+    let expected = set_controls(&mut fixture, true);
+    set_disconnected(&mut fixture, true);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let call_id = fixture.start_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) });
+    fixture.run_for(5_000);
+    set_disconnected(&mut fixture, false);
+
+    assert_eq!(fixture.wait_for_reply(call_id), Ok(expected));
+}
