@@ -126,6 +126,7 @@ struct Node<'a> {
     auditor_keys: Vec<PublicKey>,
     changes_file: PathBuf,
     register_directory: PathBuf,
+    lease_file: PathBuf,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -186,6 +187,7 @@ impl<'a> Node<'a> {
             auditor_keys: [&config.auditor_keys[..], &config.archiver_keys].concat(),
             changes_file: config.get_changes_file(),
             register_directory: directory.join("registers"),
+            lease_file: directory.join("lease-holders"),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -293,6 +295,7 @@ impl<'a> Node<'a> {
             reads,
             history: history.clone(),
             registers,
+            leases: vireo_runtime::LeaseTable::open(&self.lease_file)?,
             snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,
             vote_reports,

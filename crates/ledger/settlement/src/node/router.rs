@@ -28,6 +28,7 @@ pub(super) struct Router {
     pub reads: ReadServices,
     pub history: HistoryService,
     pub registers: Arc<RegisterStore>,
+    pub leases: LeaseTable,
     pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
     pub vote_reports: mpsc::Sender<(NodeIndex, Digest, VoteReport)>,
@@ -37,9 +38,8 @@ pub(super) struct Router {
 impl Router {
     /// Returns only on a failure.
     pub async fn run(mut self, mut events: mpsc::Receiver<TransportEvent>) -> anyhow::Result<()> {
-        let mut leases = LeaseTable::default();
         while let Some(event) = events.recv().await {
-            if let Some(response) = leases.handle_event(&event) {
+            if let Some(response) = self.leases.handle_event(&event) {
                 self.shared.endpoint.send(response);
             }
             match &event {
