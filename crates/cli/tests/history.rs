@@ -138,6 +138,7 @@ fn refuse_unsafe_restores(test: &TestNetwork) {
 
 fn restore_lost_nodes(test: &TestNetwork) {
     let balances = test.read_holdings();
+    let failed_order = test.read_order("open");
     for name in RESTORED_NODES {
         test.network.kill_node(name).unwrap();
         let lost = NodeConfig::load(test.network.get_layout().get_config_file(name)).unwrap();
@@ -153,9 +154,8 @@ fn restore_lost_nodes(test: &TestNetwork) {
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
     assert_eq!(test.read_holdings(), balances);
 
-    // A second auction would end in `no_trade` again.
-    wait_until(|| test.read_order("open")["status"] != "open");
-    assert_eq!(test.read_order("open")["status"], "refused");
+    // The backup has this order as open.
+    assert_eq!(test.read_order("open"), failed_order);
     // The deposits are repeated under their old ids, and every quorum now includes the restored nodes.
     test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
     assert_eq!(test.read_holdings(), balances);
