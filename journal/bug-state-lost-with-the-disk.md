@@ -39,7 +39,8 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 - **An open order.** It would have to be at 11 nodes before its acknowledgement. That is a round trip and 16 syncs for each log entry of each gateway, shows
   the nodes every order as it arrives, and refuses orders during a halt. At 2,500 orders/s it would fill the ring in a minute. It was not built. Nothing
   wrong trades, and the member can send the order again. `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
-- Failures beyond the ring, and those from before the upgrade, are on one disk.
+- Failures beyond the ring, and those from before the upgrade, are on one disk. A copy never replaces an outcome that the disk has, which an
+  independent model tester showed it did at first (`gateway::keep_a_known_failure_that_an_older_disk_has_failed_again`).
 
 ## Tests
 

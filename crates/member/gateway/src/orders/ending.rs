@@ -136,6 +136,10 @@ impl Orders {
     /// Makes a failure final that a quorum of settlement nodes has stored, from this disk or another.
     pub fn report_final_failure(&mut self, context: &mut Context, failure: FinalFailure) {
         let is_open = self.orders.contains_key(&failure.order.nullifier);
+        // A disk that lacked this outcome has failed the order again.
+        if !is_open && context.finished.get(&failure.order.nullifier).is_some() {
+            return;
+        }
         let account = context.accounts.find_account(&failure.client);
         context.log.append_change(LogRecord::FailureReplicated(failure.clone()));
         let order = self.apply_final_failure(context, failure);

@@ -257,3 +257,29 @@ fn show_no_controls_before_their_copies_have_been_read() {
 
     assert_eq!(fixture.wait_for_reply(call_id), Ok(expected));
 }
+
+#[test]
+fn keep_a_known_failure_that_an_older_disk_has_failed_again() {
+    let (mut fixture, gateway) = (Fixture::new_funded(13), get_gateway(CLIENT));
+    let order = create_order("a", MILLION, Mode::Proven);
+    fixture.prices.clear();
+    fixture.submit_order(&order).unwrap();
+    let old_disk = fixture.simulation.copy_disk(gateway);
+    let expected = fixture.wait_for_state("a", OrderStatus::is_final);
+    let latest_disk = fixture.simulation.copy_disk(gateway);
+    fixture.simulation.restore_disk(gateway, old_disk);
+    // No node gives out a copy of the failure, as if an earlier release had reported it.
+    let [first_node, other_nodes @ ..] = fixture.network.configuration.settlement_nodes;
+    other_nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != first_node || envelope.channel != Channel::Register
+    });
+    fixture.simulation.restart_node(gateway);
+    fixture.events.clear();
+    assert_ne!(fixture.wait_for_state("a", OrderStatus::is_final), expected);
+
+    fixture.simulation.restore_disk(gateway, latest_disk);
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected);
+}
