@@ -93,6 +93,8 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_market_sync::MarketMessage>();
     fuzz_decoder::<vireo_runtime::LeaseRequest>();
     fuzz_decoder::<vireo_runtime::LeaseResponse>();
+    fuzz_decoder::<vireo_runtime::RegisterRequest>();
+    fuzz_decoder::<vireo_runtime::RegisterResponse>();
     fuzz_decoder::<vireo_runtime::Status>();
     fuzz_decoder::<vireo_runtime::StatusRequest>();
 }
