@@ -8,7 +8,8 @@ orders and quotes. A dealer's gateway had one budget of declines for all its dea
 **Fix.** A relay has a separate budget for price messages, with a burst of 10,000. A client's gateway admits a request only if its messages fit into three quarters
 of that, and gives one member half. Otherwise it answers 429. It also sends a member's next request only while few enough answers are awaited, and starts the quote timeout then.
 
-**Failed.** The budgets alone. On an overloaded machine, over half of the admitted entries were still `unanswered`.
+**Failed.** The budgets alone. On an overloaded machine, over half of the admitted entries were still `unanswered`. With 1,000 awaited answers instead of 500,
+one run in three still had 2%.
 
 **Cost.** A member can name 3,750 dealers at once, and 750 a second after that. A request behind a burst can return later than one quote timeout after its call.
 

@@ -35,7 +35,7 @@ const GATEWAY_BUDGET: Budget =
 const MEMBER_BUDGET: Budget = Budget { capacity: GATEWAY_BUDGET.capacity / 2, ..GATEWAY_BUDGET };
 
 /// A member's next request waits while its earlier ones await this many answers for each second of the quote timeout.
-const MAX_AWAITED_ANSWERS_PER_SECOND: u64 = 1_000;
+const MAX_AWAITED_ANSWERS_PER_SECOND: u64 = 500;
 
 /// The client, and the tag digest of the order.
 type RequestKey = (AccountIndex, Digest);
