@@ -76,6 +76,8 @@ impl View {
             Self::add_fields::<GatewayResponse>,
             Self::add_fields::<IssuerRequest>,
             Self::add_fields::<IssuerResponse>,
+            Self::add_fields::<vireo_runtime::RegisterRequest>,
+            Self::add_fields::<vireo_runtime::RegisterResponse>,
         ];
         assert!(
             decoders.iter().any(|add_fields| add_fields(self, envelope)),
