@@ -8,10 +8,15 @@ last certified block. On a slow committee that is several block intervals before
 **Fix.** The lifetime starts later by the least of three samples of that delay. Each sample is of a block that was stamped after the previous sample, so one halt, pause or
 catch-up inflates at most one. The bound from the batch's arrival is unchanged, and the ledger's own expiries are too.
 
+An independent model reviewer saw, by reading, that three quick halts inflate all three samples. The delay therefore counts only up to the time by which the committee's slowdown prolongs five
+views. That is zero unless six of the last 16 views were slow.
+
 **Rejected.** The least delay among the last eight certifications: a node that resumes after a pause certifies many old blocks in a row, and would then take a stale batch as
 fresh. Scaling the lifetime by the slowdown would trade at prices up to 32 times as old.
 
-**Result.** In one run of the same fault, 15 of 20 orders settled, after 35 to 40 s, and 5 expired after 60 s. Those five were not traced. A committee that cannot propose a batch
-within its lifetime in real time still lets it expire.
+**Result.** In three runs of the same fault before the limit by the slowdown, 15, 14 and 15 of 20 orders settled, after 35 to 40 s in the first. The others expired, and were not traced.
+
+**Open again under rules 2.** With the [bound on each attempt's wall time](bug-attempt-outlived-its-order-in-a-halt.md), 0 of 20 settled, with and without that limit. By reading, a gateway counts that
+bound from the latest header's timestamp, which was 7 s old on arrival, so little of it remains. The gateway needs an estimate of that delay, which was not built. This case has no test.
 
 **Test.** `discount_a_steady_certification_delay_but_not_a_halt`.

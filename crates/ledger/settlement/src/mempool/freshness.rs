@@ -4,8 +4,12 @@
 
 use vireo_protocol::Header;
 
+use crate::{IDLE_BLOCK_INTERVAL_MS, Slowdown};
+
 /// The samples cover disjoint intervals, so one halt, pause or catch-up inflates at most one of them.
 const DELAY_SAMPLE_COUNT: usize = 3;
+/// About five views. The delay counts only as far as the [`Slowdown`] prolongs this, which a few halts do not.
+const NOMINAL_DELAY_MS: u64 = 6 * IDLE_BLOCK_INTERVAL_MS;
 
 /// The times of the latest certified block.
 #[derive(Clone, Copy, Default)]
@@ -17,6 +21,7 @@ pub(crate) struct LedgerClock {
     delays_ms: [u64; DELAY_SAMPLE_COUNT],
     /// The time of the latest sample. Only a block with a later timestamp gives the next.
     sampled_at_ms: u64,
+    max_delay_ms: u64,
 }
 
 impl From<&Header> for LedgerClock {
@@ -38,6 +43,10 @@ pub(super) struct Freshness {
 }
 
 impl LedgerClock {
+    pub fn set_slowdown(&mut self, slowdown: Slowdown) {
+        self.max_delay_ms = slowdown.scale_ms(NOMINAL_DELAY_MS) - NOMINAL_DELAY_MS;
+    }
+
     /// Records that this node has certified `headers` at `wall_time_ms`.
     pub fn record_certified(&mut self, wall_time_ms: u64, headers: &[Header]) {
         let Some(header) = headers.last() else { return };
@@ -55,7 +64,7 @@ impl LedgerClock {
         let add_remainder =
             |time_ms: u64| time_ms.saturating_add(expiry_ms.saturating_sub(self.ledger_time_ms));
         // An expiry derives from a header that nobody has before its certificate, however slow the committee is.
-        let delay_ms = self.delays_ms.into_iter().min().unwrap_or(0);
+        let delay_ms = self.delays_ms.into_iter().min().unwrap_or(0).min(self.max_delay_ms);
         Freshness {
             local_end_ms: add_remainder(now_ms),
             wall_end_ms: self
@@ -78,8 +87,13 @@ mod tests {
     #[test]
     fn discount_a_steady_certification_delay_but_not_a_halt() {
         // Each block is certified 10 s after its timestamp. Blocks 100 ms apart are the backlog of one stall.
-        for (block_interval_ms, expected) in [(100, true), (2_000, false)] {
+        // Without a slowdown, most views are short, so the delays are those of several halts.
+        let slow = Slowdown::from_view_ms(3_500);
+        for (block_interval_ms, slowdown, expected) in
+            [(100, slow, true), (2_000, slow, false), (2_000, Slowdown::NONE, true)]
+        {
             let mut clock = LedgerClock::default();
+            clock.set_slowdown(slowdown);
             for wall_time_ms in (0..20).rev().map(|index| 50_000 - index * block_interval_ms) {
                 let header = Header { ledger_time_ms: 1_000, wall_time_ms, ..Header::default() };
                 clock.record_certified(wall_time_ms + 10_000, &[header]);

@@ -97,6 +97,7 @@ impl Replica {
                 }
             }
             Input::ViewStarted { view, leader, slowdown } => {
+                self.mempool.ledger_clock.set_slowdown(slowdown);
                 self.awaited_proposal = (leader != self.own_index).then_some(AwaitedProposal {
                     view,
                     leader,
