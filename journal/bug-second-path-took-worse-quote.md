@@ -7,6 +7,9 @@
 **Fix.** A two-path auction that holds a decline for one venue has no winner. This is part of the auction rule, so signers enforce it. If neither venue ranks
 all responses, the client's gateway repeats the order on one path. That replaces the guess, from a result's time, that a venue had asked late.
 
+An independent model tester then showed that a dealer without a connected program, or past a client's limit, declined to each venue separately, which sent every such order to one
+path. That decline now holds for both venues (`trade_on_two_paths_although_a_dealer_does_not_admit_the_client`).
+
 **Rejected, not built.** Delaying that match or that decline leaves a race with the other venue's settlement.
 
 **Cost.** One more no-match result, which tells the client that some dealer declined to one venue. A two-path order takes a second attempt, after 60% of the quote timeout, if both

@@ -7,7 +7,7 @@ It challenged the honest claim, which cost either its own bond, or the venue's b
 
 **Fix.** From 2 s before a challenge, the watcher also asks that gateway, and verifies its answer like the venue's. A gateway answers only the other party, and omits the client's quotes.
 
-**Cost.** A gateway keeps the decision of each pending claim in memory, also as a dealer, and may connect to another gateway. A client whose claim is backed this way has no losing quotes, so it cannot defend that claim.
+**Cost.** A gateway keeps the decision of each pending claim in memory, also as a dealer, and may connect to another gateway. A client whose claim is backed this way cannot defend it, and archives the losing quotes only if the venue returns while it still has them.
 
 **What follows from the design.** If no reachable party has the decision, an honest claim of a stopped venue looks like a false claim of a silent one. A watcher that never
 challenges on silence lets that venue settle false claims. Once anyone challenges, a claim without timely evidence must be rejected and lose its bond, whatever kept its venue silent.

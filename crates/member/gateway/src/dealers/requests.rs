@@ -139,10 +139,15 @@ impl Dealers {
             let request = self.requests.get(&digest).map_or(request, |open| &open.request);
             if !self.is_request_admitted(context, dealer, request) {
                 // Admission depends on the terms, so altered terms must not obtain a decline of `digest`.
-                if request.terms.compute_digest() == authorization.terms_digest {
-                    send_decline(context, sender, venue, digest, dealer);
+                if request.terms.compute_digest() != authorization.terms_digest {
+                    return;
                 }
-                return;
+                if authorization.venues.len() == 1 {
+                    return send_decline(context, sender, venue, digest, dealer);
+                }
+                // Admission does not depend on the venue, and a decline for one would keep both from matching.
+                let response = vireo_prover::create_decline(&context.accounts[dealer].keys, &digest);
+                return context.venues.queue_response(sender, digest, response);
             }
         }
         if !context.is_venue_trusted(dealer, venue) {

@@ -188,3 +188,46 @@ fn accept_no_answer_that_a_dealer_gives_after_the_quote_timeout_while_its_gatewa
 
     assert_eq!(wait_for_winner(&mut fixture, "a").as_deref(), Some(DEALERS[0]), "a late answer wins");
 }
+
+#[test]
+fn trade_on_two_paths_although_a_dealer_does_not_admit_the_client() {
+    let mut fixture = Fixture::new_funded(3);
+    let limits = DealerLimits { max_client_unfilled_requests: 1, ..Default::default() };
+    fixture
+        .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
+        .unwrap();
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    check_best_dealer_wins(&mut fixture, "a");
+
+    fixture.start_order(&NewOrder { path_count: 2, ..create_order("b", MILLION, Mode::Proven) });
+
+    check_best_dealer_wins(&mut fixture, "b");
+    assert_eq!(fixture.auctions.last().unwrap().1.order.get_authorization().venues.len(), 2);
+}
+
+#[test]
+#[should_panic(expected = "the best quote did not trade")]
+fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
+    fixture
+        .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
+        .unwrap();
+    fixture.prices.insert(DEALERS[0], "99");
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_for(2_300);
+    fixture.prices.insert(DEALERS[0], "101");
+    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+    fixture.run_for(50);
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.events.clear();
+    let is_repeated = |event: &MemberEvent| {
+        event.member.as_str() == DEALERS[0] && matches!(event.kind, EventKind::Request(_))
+    };
+    fixture.run_until(|fixture| fixture.events.iter().any(is_repeated));
+    fixture.run_for(1_500);
+    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+
+    check_best_dealer_wins(&mut fixture, "a");
+}
