@@ -283,3 +283,27 @@ fn keep_a_known_failure_that_an_older_disk_has_failed_again() {
 
     assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected);
 }
+
+/// A failure from before the upgrade has no copy, and neither has one that the ring of pages has overwritten.
+#[test]
+#[should_panic(expected = "the final failure has changed")]
+fn keep_a_failure_without_a_copy_after_the_loss_of_its_disk() {
+    let (mut fixture, gateway) = (Fixture::new_funded(14), get_gateway(CLIENT));
+    let (order, prices) = (create_order("a", MILLION, Mode::Proven), std::mem::take(&mut fixture.prices));
+    fixture.submit_order(&order).unwrap();
+    let expected = fixture.wait_for_state("a", OrderStatus::is_final);
+    fixture.simulation.crash_node(gateway);
+    let [first_node, other_nodes @ ..] = fixture.network.configuration.settlement_nodes;
+    other_nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != first_node || envelope.channel != Channel::Register
+    });
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(5_000);
+
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+    fixture.prices = prices;
+
+    assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected, "the final failure has changed");
+}

@@ -148,10 +148,15 @@ fn archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute() {
 }
 
 /// The mock committee executes what it has stored however old it is, as a lying leader can.
-#[test]
-fn trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it() {
+fn check_no_trade_after_a_long_halt(rules_version: u32) {
     for lifetime_ms in [None, Some(MAX_LIFETIME_MS)] {
-        let mut fixture = Fixture::with_instruction_nodes(6).fund_members();
+        let proof_scheme = vireo_crypto::ProofScheme::Lookup;
+        let spec = vireo_prover::testing::create_genesis_spec(vireo_protocol::Parameters {
+            proof_scheme,
+            ..Default::default()
+        });
+        let spec = vireo_protocol::GenesisSpec { version: rules_version, ..spec };
+        let mut fixture = Fixture::from_genesis(6, spec, true).fund_members();
         fixture.run_for(1_000);
         fixture.committee.set_halted(true);
         fixture.submit_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) }).unwrap();
@@ -165,9 +170,24 @@ fn trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it() {
         fixture.committee.set_halted(false);
         fixture.run_for(3_000);
 
-        assert_eq!(fixture.count_trades(), 0, "with lifetime_ms {lifetime_ms:?}");
+        assert_eq!(
+            fixture.count_trades(),
+            0,
+            "the attempt has outlived its order, with lifetime_ms {lifetime_ms:?}"
+        );
         assert_eq!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })), 1);
     }
+}
+
+#[test]
+fn trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it() {
+    check_no_trade_after_a_long_halt(2);
+}
+
+#[test]
+#[should_panic(expected = "the attempt has outlived its order")]
+fn trade_no_attempt_after_a_long_halt_under_rules_1() {
+    check_no_trade_after_a_long_halt(1);
 }
 
 #[test]
