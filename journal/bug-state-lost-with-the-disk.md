@@ -28,7 +28,9 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 - A start needs one more read and one synced write at 11 nodes. A final failure comes one such write later, at most five of which start in a second
   unless pages fill. A trade costs nothing.
 - A settlement node sees when a gateway's order fails or its controls change, and the count of failures within a page of about 160. It sees no member, id,
-  reason or amount. Hiding the times would need a synced write at 16 nodes several times a second for every gateway.
+  reason or amount. Hiding the times would need a synced write at 16 nodes several times a second for every gateway. This is a new leak: the test of a settlement
+  node's view once showed no unfilled order, and `hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node` is now expected to fail. The fix is kept,
+  since a finally failed order that trades is worse. Writes of a fixed size at a fixed interval would close the leak, and were not tried.
 - A node keeps up to 17 MiB for each gateway, in memory too. An old failure takes 32 bytes of a gateway's checkpoint for ever.
 - There is a new channel, and the log has two new records.
 

@@ -108,6 +108,8 @@ pub struct History {
     pub note_counts: BTreeMap<&'static str, usize>,
     /// The only venue that a member trusts.
     pub venues: BTreeMap<&'static str, VenueId>,
+    /// Whether the view leaves out the messages about gateways' registers.
+    pub omits_registers: bool,
 }
 
 impl History {

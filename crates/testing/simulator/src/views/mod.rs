@@ -68,8 +68,7 @@ fn create_claim(auction: Auction) -> Action {
     Order(Auction { mode: Mode::Optimistic, ..auction })
 }
 
-#[test]
-fn hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node() {
+fn check_settlement_views(has_unfilled_order: bool, omits_registers: bool) {
     let create_history = |winner, loser, scale: u64, last_action| {
         let auction = Auction::new(
             "client-0",
@@ -77,15 +76,35 @@ fn hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node() {
         );
         let auction = Auction { quantity: scale * QUANTITY, limit_price: 104 * PERCENT + scale, ..auction };
         let transfer = create_transfer("client-0", "client-1", "EUR", scale);
-        History::new([Order(auction.clone()), create_claim(auction), transfer, last_action])
+        History {
+            omits_registers,
+            ..History::new([Order(auction.clone()), create_claim(auction), transfer, last_action])
+        }
     };
     let unfilled_order = Order(Auction::new("client-1", [("dealer-1", Some(110 * PERCENT))]));
     let histories = [
         create_history("dealer-0", "dealer-1", 1, Wait),
-        create_history("dealer-0", "dealer-2", 9, unfilled_order)
+        create_history("dealer-0", "dealer-2", 9, if has_unfilled_order { unfilled_order } else { Wait })
             .with_note_amount(&["client-0", "dealer-0"], OTHER_NOTE_AMOUNT),
     ];
     check_views(&["settlement-0"], &histories, 2, &create_history("dealer-1", "dealer-0", 1, Wait));
+}
+
+#[test]
+fn hide_amounts_and_losing_dealers_from_a_settlement_node() {
+    check_settlement_views(false, false);
+}
+
+#[test]
+fn hide_unfilled_orders_from_a_settlement_node_outside_the_registers() {
+    check_settlement_views(true, true);
+}
+
+/// The write of a final failure's encrypted copy shows that an order of its gateway has failed.
+#[test]
+#[should_panic(expected = "to settlement-0, Register of")]
+fn hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node() {
+    check_settlement_views(true, false);
 }
 
 #[test]

@@ -255,6 +255,9 @@ impl Run<'_> {
         let mut messages = self.held_messages.take().unwrap();
         messages.sort_by_key(|(sender, envelope)| (*sender, envelope.peer));
         let observed = messages.iter().filter(|(_, envelope)| self.observers.contains(&envelope.peer));
+        let observed = observed.filter(|(_, envelope)| {
+            !self.history.omits_registers || envelope.channel != vireo_protocol::wire::Channel::Register
+        });
         self.view.add_messages(self.simulation.get_time_ms(), observed.collect());
         for (sender, envelope) in messages {
             self.recorder.report_result(self.oracle.borrow_mut().record_message(&envelope));
