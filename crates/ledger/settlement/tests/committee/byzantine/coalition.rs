@@ -14,7 +14,7 @@ use commonware_consensus::{
 use commonware_cryptography::blake3;
 use parking_lot::Mutex;
 use vireo_crypto::{Digest, Signature};
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, limits::SETTLEMENT_FAULT_BOUND};
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS, PeerMessage, ReplicaMessage, VoteReport};
 
@@ -186,7 +186,7 @@ impl Coalition {
                 }
             }
             (Vote::Notarize(_), _, None) | (Vote::Nullify(_), ..) => match voted_proposals.get(&sender) {
-                Some(proposal) if plan.first_group.contains(&sender) => {
+                Some(proposal) if plan.first_group.contains(&sender) && !self.can_halt_nodes(proposal) => {
                     self.send_supporting_votes([(sender, proposal.clone())].into());
                 }
                 _ => {
@@ -197,6 +197,22 @@ impl Coalition {
                 }
             },
         }
+    }
+
+    /// Beyond the bound, a view can be both finalized and nullified. If a block that skips it is finalized too, the
+    /// nodes stop executing, and so sign no second header.
+    fn can_halt_nodes(&self, proposal: &Proposal) -> bool {
+        // The votes arrive before the certificate that they cause.
+        let is_notarized = |view: u64| {
+            let (plan, transcript) = (self.schedule.plan_view(view), self.transcript.lock());
+            let has_voted = |index: &usize| {
+                transcript.votes.get(&view).is_some_and(|votes| votes[*index].notarize.is_some())
+            };
+            self.notarized_blocks.contains_key(&view)
+                || (plan.lying_leader.is_none() && plan.first_group.iter().all(has_voted))
+        };
+        self.links.len() > SETTLEMENT_FAULT_BOUND
+            && (proposal.parent.get() + 1..proposal.view().get()).any(is_notarized)
     }
 
     /// Sends each node in `proposals` every liar's votes for its proposal. All are signed before any is sent, so that
