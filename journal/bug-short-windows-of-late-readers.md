@@ -16,6 +16,11 @@ all in three blocks, 10 s after the restart, while the gateway worked off the ba
 hundreds of `overloaded` replies. A gateway applies a block in slices between its other inputs, which fits those bursts, but was not profiled. The settling
 blocks reached the client within 95 ms of their timestamps.
 
+On `3f2ec6c`, at a load average of 150 to 270, `wipe-gateways`, `partition-coordinators` and `default-lifetime-partition-8-8` passed. `dual-path-different-notes` had 53 short rows outside
+its faults. Every window that its client saw short had at least 20,127 ms between the headers, and a claim's status trailed its block by up to 5.1 s.
+
 **Not fixed.** The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
 ([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.
 The stall after a gateway's lost disk, which caused gaps of seconds, [is fixed](bug-resubmission-blocks-events.md).
+
+**Test.** `show_a_whole_window_to_a_client_whose_gateway_reads_its_claim_late` is expected to fail.

@@ -132,3 +132,23 @@ fn challenge_no_own_claim_whose_notice_is_only_in_the_archive() {
 
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
 }
+
+#[test]
+#[should_panic(expected = "the client sees a short window")]
+fn show_a_whole_window_to_a_client_whose_gateway_reads_its_claim_late() {
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    let window_ms = fixture.network.configuration.parameters.challenge_window_ms;
+    create_claim(&mut fixture);
+    let accepted_ms = fixture.simulation.get_time_ms();
+    fixture.simulation.pause_node(gateway);
+    fixture.run_for(1_000);
+    fixture.simulation.resume_node(gateway);
+    fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Traded(_)));
+    let pending_ms = fixture.simulation.get_time_ms();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+
+    let settled_ms = fixture.simulation.get_time_ms();
+    assert!(settled_ms - accepted_ms >= window_ms, "the ledger's window is short");
+    assert!(settled_ms - pending_ms + 250 >= window_ms, "the client sees a short window");
+}
