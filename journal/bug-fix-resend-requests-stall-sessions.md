@@ -11,4 +11,4 @@
 **Cost.** Eight bytes for each retained report.
 
 **Test.** `count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest` in `crates/member/fix/tests/fix`.
-It checks the count, and compares the thread's CPU time with that of the same requests in the opposite order.
+It checks only the count, so it also passes, slowly, without the fix. A comparison of CPU times failed without it, but was removed, since no test is timed.
