@@ -10,5 +10,6 @@
 
 **Cost.** Eight bytes for each retained report.
 
-**Test.** `count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest` in `crates/member/fix/tests/fix`.
-It checks only the count, so it also passes, slowly, without the fix. A comparison of CPU times failed without it, but was removed, since no test is timed.
+**Test.** `count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest` in `crates/member/fix/tests/fix` checks the count.
+The unit test `visit_a_logarithmic_number_of_reports_for_each_resend_request` bounds the work: a test build counts each report and
+sequence number that a request visits. A comparison of CPU times was rejected, since no test is timed.

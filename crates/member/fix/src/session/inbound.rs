@@ -94,7 +94,7 @@ impl Session {
         ] {
             is_valid.then_some(()).ok_or(FieldError::new(tag, RejectReason::OutOfRange))?;
         }
-        let mut unconfirmed_reports = Default::default();
+        let mut unconfirmed_reports = Vec::new();
         if is_reset {
             let now_ms = context.time.monotonic_ms;
             if self.reset_budget_end_ms > now_ms + MAX_RESET_BACKLOG_MS {
@@ -103,9 +103,10 @@ impl Session {
             }
             self.reset_budget_end_ms = self.reset_budget_end_ms.max(now_ms)
                 + (self.unconfirmed_count as u64).div_ceil(REPEATED_REPORTS_PER_MS);
-            self.report_sequences.clear();
-            unconfirmed_reports =
-                std::mem::take(&mut self.reports).split_off(&self.numbers.first_unconfirmed);
+            let reports = std::mem::take(&mut self.reports);
+            unconfirmed_reports.extend(
+                reports.list_range(self.numbers.first_unconfirmed..).map(|(_, report)| report.value.clone()),
+            );
             (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
             context.log.append_change(&self.member, LogRecord::SequencesReset);
         } else if sequence < self.numbers.next_inbound {
@@ -129,10 +130,10 @@ impl Session {
         } else {
             self.request_resend(context, sequence);
         }
-        for report in unconfirmed_reports.into_values() {
+        for report in unconfirmed_reports {
             // A Reject names a sequence number, which the reset has made meaningless.
-            if report.value.body.get_message_type() != MessageType::Reject {
-                self.send_report(context, report.value.body.clone(), true);
+            if report.body.get_message_type() != MessageType::Reject {
+                self.send_report(context, report.body.clone(), true);
             }
         }
         Ok(())
@@ -268,10 +269,66 @@ impl Session {
             (link.first_valid_test_request, link.is_test_request_open) = (sequence + 1, false);
             let skipped_range = self.first_unverified.take().map(|first| first..first.max(link.first_served));
             self.set_first_unconfirmed(sequence);
-            let skipped_reports = skipped_range.into_iter().flat_map(|range| self.reports.range(range));
+            let skipped_reports = skipped_range.into_iter().flat_map(|range| self.reports.list_range(range));
             for body in skipped_reports.map(|(_, report)| report.value.body.clone()).collect::<Vec<_>>() {
                 self.send_report(context, body, true);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{
+        codec::{Header, UtcTimestamp},
+        session::{SentMessage, retained_reports::VISIT_COUNT},
+        storage::Logged,
+    };
+
+    #[test]
+    fn visit_a_logarithmic_number_of_reports_for_each_resend_request() {
+        const REPORT_COUNT: u64 = 4_096;
+        let (mut session, sending_time) = (Session::new("client".parse().unwrap()), UtcTimestamp(0));
+        let body = Body::new(MessageType::ExecutionReport);
+        let value = Arc::new(SentMessage { body, sending_time, is_possible_resend: false });
+        for sequence in 1..=REPORT_COUNT {
+            session.restore_report(sequence, Logged { value: value.clone(), generation: 0 });
+        }
+        let next_outbound = REPORT_COUNT + 1;
+        session.restore_numbers(SequenceNumbers {
+            next_inbound: 1,
+            next_outbound,
+            first_unconfirmed: next_outbound,
+        });
+        session.finish_restoring();
+        let header = Header {
+            sender: "client",
+            target: ACCEPTOR_COMP_ID,
+            sequence: 1,
+            sending_time,
+            original_sending_time: None,
+            is_possible_resend: false,
+        };
+
+        for sequence in (1..=REPORT_COUNT).rev() {
+            let mut frame = Vec::new();
+            Body::new(MessageType::ResendRequest)
+                .add_field(tag::BEGIN_SEQ_NO, sequence)
+                .add_field(tag::END_SEQ_NO, sequence)
+                .encode_frame(&header, &mut frame);
+            VISIT_COUNT.set(0);
+
+            session.start_resend(&Message::parse(&frame).unwrap()).unwrap();
+
+            assert_eq!(session.unconfirmed_count as u64, next_outbound - sequence);
+            let (visit_count, max_visit_count) = (VISIT_COUNT.get(), 2 * u64::from(REPORT_COUNT.ilog2()));
+            assert!(
+                (1..=max_visit_count).contains(&visit_count),
+                "{visit_count} visits for BeginSeqNo {sequence}"
+            );
         }
     }
 }

@@ -2,13 +2,13 @@
 
 mod inbound;
 mod outbound;
-
-use std::collections::BTreeMap;
+mod retained_reports;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::MemberId;
 
 pub(crate) use self::outbound::BusinessRejectReason;
+use self::retained_reports::RetainedReports;
 use crate::{
     Action, ConnectionId,
     codec::{Body, MessageType, UtcTimestamp, tag},
@@ -72,10 +72,7 @@ pub(crate) struct Session {
     member: MemberId,
     numbers: SequenceNumbers,
     logged_numbers: SequenceNumbers,
-    /// The retained reports by sequence number. A resend fills every other number with a gap.
-    reports: BTreeMap<u64, Logged<SentMessage>>,
-    /// The keys of `reports`, in which a range is counted by binary search.
-    report_sequences: Vec<u64>,
+    reports: RetainedReports,
     unconfirmed_count: usize,
     /// The first number since a start, until the member confirms one. If the disk is an older copy, the member has
     /// seen other messages under some of these numbers, and accepts the first Logon that is past them without a gap.
@@ -95,8 +92,7 @@ impl Session {
             member,
             numbers,
             logged_numbers: numbers,
-            reports: BTreeMap::new(),
-            report_sequences: Vec::new(),
+            reports: RetainedReports::default(),
             unconfirmed_count: 0,
             first_unverified: Some(numbers.next_outbound),
             logged_first_unverified: None,
@@ -111,11 +107,11 @@ impl Session {
     }
 
     pub fn restore_report(&mut self, sequence: u64, report: Logged<SentMessage>) {
-        self.reports.insert(sequence, report);
+        self.reports.restore_report(sequence, report);
     }
 
     pub fn restore_reset(&mut self) {
-        self.reports.clear();
+        self.reports = RetainedReports::default();
     }
 
     pub fn restore_first_unverified(&mut self, sequence: Option<u64>) {
@@ -124,11 +120,7 @@ impl Session {
 
     pub fn finish_restoring(&mut self) {
         self.first_unverified = self.logged_first_unverified.or(Some(self.numbers.next_outbound));
-        self.count_unconfirmed_reports();
-    }
-
-    fn count_unconfirmed_reports(&mut self) {
-        self.report_sequences = self.reports.keys().copied().collect();
+        self.reports.rebuild_index();
         self.set_first_unconfirmed(self.numbers.first_unconfirmed);
     }
 
@@ -140,13 +132,13 @@ impl Session {
         if self.logged_first_unverified.is_some() {
             log.append_change(&self.member, LogRecord::FirstUnverified(self.logged_first_unverified));
         }
-        for (&sequence, report) in self.reports.range_mut(self.numbers.first_unconfirmed..) {
+        for (&sequence, report) in self.reports.list_range_mut(self.numbers.first_unconfirmed..) {
             if let Some(message) = report.renew_record(log, first_generation) {
                 log.append_change(&self.member, LogRecord::Message(sequence, message));
             }
         }
-        self.reports.retain(|_, report| report.generation >= first_generation);
-        self.count_unconfirmed_reports();
+        self.reports.remove_generations(first_generation);
+        self.set_first_unconfirmed(self.numbers.first_unconfirmed);
     }
 
     pub fn log_numbers(&mut self, log: &mut LogWriter) {
@@ -232,8 +224,7 @@ impl Session {
 
     fn set_first_unconfirmed(&mut self, sequence: u64) {
         self.numbers.first_unconfirmed = sequence;
-        let confirmed_count = self.report_sequences.partition_point(|other| *other < sequence);
-        self.unconfirmed_count = self.report_sequences.len() - confirmed_count;
+        self.unconfirmed_count = self.reports.count_reports_from(sequence);
     }
 }
 

@@ -36,8 +36,7 @@ impl Session {
         let message = SentMessage { body, sending_time: context.time.utc, is_possible_resend };
         let report =
             context.log.append_record(&self.member, message, |message| LogRecord::Message(sequence, message));
-        self.reports.insert(sequence, report);
-        self.report_sequences.push(sequence);
+        self.reports.push_report(sequence, report);
         self.unconfirmed_count += 1;
     }
 
@@ -80,10 +79,12 @@ impl Session {
         while let Some(link) = self.link.as_mut().filter(|link| link.unwritten_bytes < RESEND_WINDOW_BYTES)
             && let Some((first, last)) = link.resend_range
         {
-            let report = self.reports.range(first..=last).next();
+            let report = self.reports.list_range(first..=last).next();
             let next = report.map_or(last + 1, |(&sequence, _)| sequence.max(first + 1));
             link.resend_range = (next <= last).then_some((next, last));
-            if let Some(message) = self.reports.get(&first).map(|report| report.value.clone()) {
+            if let Some(message) =
+                report.filter(|(sequence, _)| **sequence == first).map(|(_, report)| report.value.clone())
+            {
                 self.write_frame(
                     context,
                     &message.body,
