@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
-use vireo_gateway::api::Call;
+use vireo_gateway::api::{Call, NewOrder};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
@@ -58,7 +58,7 @@ pub(crate) enum Purpose {
     },
     /// Compares a possible duplicate with the gateway's order of that id. Without one, `rejection` is sent, if any.
     Original {
-        order_id: String,
+        order: NewOrder,
         subject: Subject,
         rejection: Option<(OrderRejectReason, String)>,
     },

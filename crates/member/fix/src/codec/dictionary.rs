@@ -44,7 +44,7 @@ impl MessageType {
             Self::Heartbeat | Self::TestRequest => (&[&[112]], &[]),
             Self::ResendRequest => (&[&[7, 16]], &[]),
             Self::SequenceReset => (&[&[36, 123]], &[]),
-            Self::Logon => (&[&[98, 108, 141, 464, 554, 20002]], &[&[372, 383, 384, 385, 553, 789]]),
+            Self::Logon => (&[&[98, 108, 141, 464, 554, 789, 20002]], &[&[372, 383, 384, 385, 553]]),
             Self::Logout => (&[], &[TEXT]),
             Self::Reject => (&[], &[&[45, 371, 372, 373], TEXT]),
             Self::BusinessMessageReject => (&[], &[&[45, 372, 379, 380], TEXT]),

@@ -60,6 +60,10 @@ impl Body {
         self.message_type
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.fields.len()
+    }
+
     /// Appends a field, unless `value` is empty. Each ASCII control character in `value` becomes a space.
     pub fn add_field(mut self, tag: u32, value: impl Display) -> Self {
         let field_offset = self.fields.len();

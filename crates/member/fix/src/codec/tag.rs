@@ -111,6 +111,7 @@ pub const QUOTE_RESP_ID: u32 = 693;
 pub const QUOTE_RESP_TYPE: u32 = 694;
 pub const NO_UNDERLYINGS: u32 = 711;
 pub const CONFIRM_TYPE: u32 = 773;
+pub const NEXT_EXPECTED_MSG_SEQ_NUM: u32 = 789;
 pub const ORD_STATUS_REQ_ID: u32 = 790;
 pub const QTY_TYPE: u32 = 854;
 pub const NO_CAPACITIES: u32 = 862;

@@ -186,8 +186,8 @@ impl Member {
             Purpose::Status { order_id, request_id, subject } => {
                 self.handle_status_reply(context, &order_id, request_id, subject, reply)
             }
-            Purpose::Original { order_id, subject, rejection } => {
-                self.handle_original_reply(context, &order_id, subject, rejection, reply)
+            Purpose::Original { order, subject, rejection } => {
+                self.handle_original_reply(context, order, subject, rejection, reply)
             }
             Purpose::Cancellation { order_id, cancellation_id } => {
                 self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)

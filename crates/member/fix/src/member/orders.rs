@@ -21,10 +21,11 @@ use vireo_protocol::Nullifier;
 
 use super::{CATCHING_UP_TEXT, Member, StoredOrder, stored_order::Phase};
 use crate::{
-    codec::{FieldError, Message, tag},
+    codec::{Body, FieldError, Message, MessageType, tag},
     context::{Context, Purpose},
     order_entry::{STALE_RECEIPT_TIME_MS, decode_order},
     reports::{OrderReporter, Status, Subject, describe_failure},
+    session::BusinessRejectReason,
     storage::{LogRecord, LogWriter, Logged},
     terms::{OrderRejectReason, TermsError},
 };
@@ -155,19 +156,27 @@ impl Member {
         let (rejection, subject) = ((!has_terms).then_some(rejection), Subject::from_message(message));
         // An unacknowledged order may itself conflict with an earlier one, which only the gateway knows.
         match order.filter(|_| original.is_none_or(|stored| stored.phase == Phase::Unacknowledged)) {
-            Some(order) => {
-                let purpose = Purpose::Original { order_id: order_id.to_owned(), subject, rejection };
-                self.start_call(context, purpose, Call::CheckOrder { member, order });
-            }
+            Some(order) => self.request_comparison(context, order, subject, rejection),
             None => self.answer_duplicate(context, order_id, subject, rejection),
         }
         Ok(())
     }
 
+    fn request_comparison(
+        &mut self,
+        context: &mut Context,
+        order: NewOrder,
+        subject: Subject,
+        rejection: Option<(OrderRejectReason, String)>,
+    ) {
+        let call = Call::CheckOrder { member: self.identity.member.clone(), order: order.clone() };
+        self.start_call(context, Purpose::Original { order, subject, rejection }, call);
+    }
+
     pub(super) fn handle_original_reply(
         &mut self,
         context: &mut Context,
-        order_id: &str,
+        order: NewOrder,
         subject: Subject,
         rejection: Option<(OrderRejectReason, String)>,
         reply: Result<Reply, ApiError>,
@@ -176,11 +185,11 @@ impl Member {
             Ok(Reply::OrderChecked { is_new: false }) => None,
             Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(create_conflict()),
             Err(ApiError { code: ErrorCode::Timeout, .. }) => {
-                return tracing::warn!(member = %self.identity.member, "a duplicate order has timed out");
+                return self.request_comparison(context, order, subject, rejection);
             }
             _ => rejection,
         };
-        self.answer_duplicate(context, order_id, subject, rejection);
+        self.answer_duplicate(context, &order.order_id, subject, rejection);
     }
 
     /// Sends `rejection`, or without one the status of the original.
@@ -483,8 +492,18 @@ impl Member {
     ) {
         let state = match reply {
             Ok(Reply::Order(report)) => Some(report.status.state),
-            Err(ApiError { code: ErrorCode::NotFound, .. }) => None,
-            _ => return tracing::warn!(member = %self.identity.member, "an OrderStatusRequest has timed out"),
+            Err(ApiError { code: ErrorCode::NotFound | ErrorCode::InvalidArgument, .. }) => None,
+            Err(ApiError { code: ErrorCode::Timeout, .. }) => {
+                return self.request_status(context, subject, order_id, request_id);
+            }
+            reply => {
+                let body = Body::new(MessageType::BusinessMessageReject)
+                    .add_field(tag::REF_MSG_TYPE, MessageType::OrderStatusRequest.as_code())
+                    .add_field(tag::BUSINESS_REJECT_REF_ID, order_id)
+                    .add_field(tag::BUSINESS_REJECT_REASON, BusinessRejectReason::Unavailable as u8)
+                    .add_optional_field(tag::TEXT, reply.err().map(|error| error.message));
+                return self.session.send_report(context, body, false);
+            }
         };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let has_ended =

@@ -1,4 +1,4 @@
-//! A client's QuoteRequest, and the dealers' answers to it. None of this is logged or resent.
+//! A client's QuoteRequest, and the dealers' answers to it. None of this is logged.
 
 use vireo_gateway::api::{ApiError, Call, ErrorCode, PriceAnswer, PriceReport, Reply};
 use vireo_market::invert_side;

@@ -1,6 +1,6 @@
 //! A dealer's requests for quote, its answers and their outcomes.
 //!
-//! None of this is logged or resent: an auction ends before a session could recover. The dealer's fills come
+//! None of this is logged: an auction ends before a session could recover. The dealer's fills come
 //! from the ledger, and name the order that the QuoteRequest named.
 
 use std::collections::{HashMap, VecDeque};

@@ -1,6 +1,6 @@
 //! Checks the header and the sequence number of each message, and handles the administrative ones.
 
-use super::{Link, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
+use super::{Link, LogonBuffer, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
 use crate::{
     ACCEPTOR_COMP_ID, ConnectionId,
     codec::{Body, FieldError, Message, MessageType, RejectReason, is_valid_message_type, tag},
@@ -31,6 +31,7 @@ impl Session {
             inbound_gap: None,
             resend_range: None,
             first_served: self.numbers.next_outbound,
+            logon_buffer: None,
         });
         if let Err(error) =
             self.check_header(context, logon).and_then(|sequence| self.answer_logon(context, logon, sequence))
@@ -84,6 +85,9 @@ impl Session {
     ) -> Result<(), FieldError> {
         logon.check_tags()?;
         let is_replay_requested = logon.get_flag(tag::REPLAY_TRADES)?;
+        let next_expected = (logon.find_text(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?)
+            .map(|_| logon.get_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM))
+            .transpose()?;
         let (heartbeat_seconds, is_reset) =
             (logon.get_number(tag::HEART_BT_INT)?, logon.get_flag(tag::RESET_SEQ_NUM_FLAG)?);
         for (tag, is_valid) in [
@@ -116,6 +120,8 @@ impl Session {
         (link.heartbeat_ms, link.first_valid_test_request) =
             (heartbeat_seconds * 1000, self.numbers.next_outbound);
         (link.inbound_gap, link.resend_range) = (None, None);
+        let logon_sequence = self.numbers.next_outbound;
+        link.logon_buffer = Some(LogonBuffer::new(logon_sequence));
         // A member that starts its numbers has seen none of the acceptor's.
         self.first_unverified.take_if(|_| sequence == 1);
         self.is_replay_requested |= is_replay_requested;
@@ -129,6 +135,10 @@ impl Session {
             self.numbers.next_inbound += 1;
         } else {
             self.request_resend(context, sequence);
+        }
+        // An engine that states the number which it expects sends no ResendRequest for a gap before the Logon.
+        if let Some(first) = next_expected.filter(|first| (1..logon_sequence).contains(first)) {
+            self.add_resend_range(first, logon_sequence);
         }
         for report in unconfirmed_reports {
             // A Reject names a sequence number, which the reset has made meaningless.
@@ -249,7 +259,13 @@ impl Session {
         if !(1..=last).contains(&first) {
             return Err(FieldError::new(tag::BEGIN_SEQ_NO, RejectReason::OutOfRange));
         }
+        self.add_resend_range(first, last);
+        Ok(())
+    }
+
+    fn add_resend_range(&mut self, first: u64, last: u64) {
         if let Some(link) = &mut self.link {
+            link.logon_buffer.iter_mut().for_each(|buffer| buffer.record_request(first));
             let (open_first, open_last) = link.resend_range.unwrap_or((first, last));
             link.first_served = link.first_served.min(first);
             link.resend_range = Some((first.min(open_first), last.max(open_last)));
@@ -258,7 +274,6 @@ impl Session {
         if first < self.numbers.first_unconfirmed {
             self.set_first_unconfirmed(first);
         }
-        Ok(())
     }
 
     fn confirm_reports(&mut self, context: &mut Context, heartbeat: &Message) {
@@ -267,6 +282,7 @@ impl Session {
             && (link.first_valid_test_request..self.numbers.next_outbound).contains(&sequence)
         {
             (link.first_valid_test_request, link.is_test_request_open) = (sequence + 1, false);
+            link.logon_buffer = None;
             let skipped_range = self.first_unverified.take().map(|first| first..first.max(link.first_served));
             self.set_first_unconfirmed(sequence);
             let skipped_reports = skipped_range.into_iter().flat_map(|range| self.reports.list_range(range));

@@ -1,6 +1,7 @@
 //! One member's FIX session: its sequence numbers, its sent messages and its current connection.
 
 mod inbound;
+mod logon_buffer;
 mod outbound;
 mod retained_reports;
 
@@ -8,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::MemberId;
 
 pub(crate) use self::outbound::BusinessRejectReason;
-use self::retained_reports::RetainedReports;
+use self::{logon_buffer::LogonBuffer, retained_reports::RetainedReports};
 use crate::{
     Action, ConnectionId,
     codec::{Body, MessageType, UtcTimestamp, tag},
@@ -66,6 +67,8 @@ struct Link {
     resend_range: Option<(u64, u64)>,
     /// The number of this connection's Logon, or the lowest that the member has asked for on it.
     first_served: u64,
+    /// Present from the Logon until the member confirms a later message.
+    logon_buffer: Option<LogonBuffer>,
 }
 
 pub(crate) struct Session {

@@ -21,9 +21,18 @@ pub(crate) enum BusinessRejectReason {
 }
 
 impl Session {
-    /// Sends a message that is worthless once it is late, so a resend skips it. Does nothing while logged off.
+    /// Sends a message that is worthless once it is late, so it is not logged. Does nothing while logged off.
     pub fn send_transient(&mut self, context: &mut Context, body: &Body) {
-        if self.link.is_some() {
+        use MessageType::{Heartbeat, Logon, Logout, ResendRequest, TestRequest};
+        if let Some(link) = &mut self.link {
+            if let Some(buffer) = &mut link.logon_buffer
+                && !matches!(
+                    body.get_message_type(),
+                    Heartbeat | Logon | Logout | ResendRequest | TestRequest
+                )
+            {
+                buffer.push_message(context, self.numbers.next_outbound, body.clone());
+            }
             let sequence = self.allocate_sequence();
             self.write_frame(context, body, sequence, None, false);
         }
@@ -79,11 +88,19 @@ impl Session {
         while let Some(link) = self.link.as_mut().filter(|link| link.unwritten_bytes < RESEND_WINDOW_BYTES)
             && let Some((first, last)) = link.resend_range
         {
-            let report = self.reports.list_range(first..=last).next();
-            let next = report.map_or(last + 1, |(&sequence, _)| sequence.max(first + 1));
+            let report =
+                self.reports.list_range(first..).next().map(|(sequence, report)| (*sequence, &report.value));
+            let transient = link
+                .logon_buffer
+                .as_mut()
+                .and_then(|buffer| buffer.find_message(context.time.monotonic_ms, first));
+            let found = (report.into_iter().chain(transient))
+                .filter(|(sequence, _)| *sequence <= last)
+                .min_by_key(|(sequence, _)| *sequence);
+            let next = found.map_or(last + 1, |(sequence, _)| sequence.max(first + 1));
             link.resend_range = (next <= last).then_some((next, last));
             if let Some(message) =
-                report.filter(|(sequence, _)| **sequence == first).map(|(_, report)| report.value.clone())
+                found.filter(|(sequence, _)| *sequence == first).map(|(_, message)| message.clone())
             {
                 self.write_frame(
                     context,

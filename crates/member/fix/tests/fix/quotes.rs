@@ -231,3 +231,45 @@ fn forward_no_old_request_to_a_dealer_that_left_in_the_reconnection_period() {
 
     fixture.expect_messages(&dealer, &["35=A"]);
 }
+
+#[test]
+fn resend_the_open_requests_that_follow_a_logon_with_a_gap() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    let emit_numbered_request = |fixture: &mut Fixture, number: u8| {
+        let request = create_request(&[(FX_ID, Side::Buy)], &format!("R{number}"));
+        let request = QuoteRequest { request_id: Digest([number; 32]), ..request };
+        fixture.gateway.emit_event(DEALER, EventKind::Request(request));
+        fixture.run_until_idle();
+    };
+    emit_numbered_request(&mut fixture, 1);
+    fixture.close_connection(dealer.connection);
+    fixture.log_on(&mut dealer, "");
+    emit_numbered_request(&mut fixture, 2);
+    fixture.advance_time(vireo_prover::testing::create_market_spec().quote_timeout_ms - 1);
+    emit_numbered_request(&mut fixture, 3);
+    fixture.send_message(&mut dealer, "35=1|112=ping");
+    fixture.expect_messages(&dealer, &["35=A|34=3", "35=R|34=4|58=R2", "35=R|34=5|58=R3", "35=0|34=6"]);
+    let original_time = fixture.time.utc;
+    fixture.advance_time(1);
+
+    fixture.send_message(&mut dealer, "35=2|7=2|16=0");
+
+    let copy = format!("35=R|34=5|43=Y|122={original_time}|58=R3");
+    fixture.expect_messages(&dealer, &["35=4|34=2|36=5", &copy, "35=4|34=6|36=7"]);
+}
+
+#[test]
+fn resend_the_prices_that_follow_a_logon_with_a_gap() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.close_connection(client.connection);
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, "35=R|131=P1|146=1|55=EUR/USD|54=1|38=1000");
+    fixture.expect_messages(&client, &["35=A|34=3", "35=S|34=4"]);
+
+    fixture.send_message(&mut client, "35=2|7=2|16=0");
+
+    fixture.expect_messages(&client, &["35=8|34=2|43=Y", "35=4|34=3|36=4", "35=S|34=4|43=Y|131=P1"]);
+}

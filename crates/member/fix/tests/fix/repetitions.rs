@@ -1,6 +1,7 @@
 //! Messages that repeat or follow an order get answers that agree with its outcome.
 
-use vireo_gateway::api::Failure;
+use vireo_fix::Input;
+use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure};
 use vireo_market::{CommittedUpdate, DateRoll, InstrumentKind, Market, MarketChange, MarketUpdate};
 use vireo_prover::testing::{BOND_ID, create_market_spec};
 
@@ -253,4 +254,42 @@ fn reject_a_conflicting_order_whose_cancellation_follows_at_once() {
     fixture.send_message(&mut client, "35=F|11=C1|41=A1");
 
     fixture.expect_messages(&client, &["150=8|103=6", "35=9|11=C1|39=2|102=0"]);
+}
+
+/// Answers each open call that looks up an order with the error `code`.
+fn fail_lookups(fixture: &mut Fixture, code: ErrorCode) {
+    for (call_id, call) in std::mem::take(&mut fixture.calls) {
+        if matches!(call, Call::GetOrder { .. } | Call::CheckOrder { .. }) {
+            fixture.deliver_input(Input::Reply(call_id, Err(ApiError::new(code, "no result"))));
+        } else {
+            fixture.calls.push_back((call_id, call));
+        }
+    }
+}
+
+#[test]
+fn answer_a_status_request_and_a_duplicate_after_their_calls_time_out() {
+    for request in ["35=H|11=A1|54=1".to_owned(), format!("{BOND_ORDER}|11=A1|20001=O|75=20270127")] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.submit_order(&mut client, "A1");
+        fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+        fixture.expect_messages(&client, &["150=4"]);
+
+        fixture.send_message(&mut client, &request);
+        (0..2).for_each(|_| fail_lookups(&mut fixture, ErrorCode::Timeout));
+
+        fixture.expect_messages(&client, &["35=8|11=A1|150=I|39=4"]);
+    }
+}
+
+#[test]
+fn refuse_a_status_request_provisionally_if_its_lookup_fails() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_message(&mut client, "35=H|11=A1|54=1");
+
+    fail_lookups(&mut fixture, ErrorCode::Overloaded);
+
+    fixture.expect_messages(&client, &["35=j|372=H|379=A1|380=4"]);
 }

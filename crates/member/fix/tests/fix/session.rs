@@ -379,3 +379,18 @@ fn keep_the_session_of_a_member_whose_admission_the_gateway_has_yet_to_fetch() {
 
     fixture.expect_messages(&client, &["35=A|34=3", "150=F|11=A1"]);
 }
+
+#[test]
+fn resend_from_the_next_expected_number_of_a_logon() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.close_connection(client.connection);
+
+    fixture.log_on(&mut client, "|789=2");
+    fixture.expect_messages(&client, &["35=A|34=3", "35=8|34=2|43=Y|11=A1", "35=4|34=3|36=4"]);
+
+    fixture.close_connection(client.connection);
+    fixture.log_on(&mut client, "|789=4");
+    fixture.expect_messages(&client, &["35=A|34=4"]);
+}
