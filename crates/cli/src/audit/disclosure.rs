@@ -134,7 +134,12 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     let (quotes, currency_values) = (create_quote_table(&trade, &market)?, list_currency_values(&disclosure));
     if format.json {
         let (lines, quotes) = (lines.into_json_rows(), quotes.into_json_rows());
-        return print_json(&json!({ "lines": lines, "quotes": quotes, "currency_values": currency_values }));
+        return print_json(&json!({
+            "lines": lines,
+            "quotes": quotes,
+            "currency_values": currency_values,
+            "are_prices_exact": trade.are_prices_exact,
+        }));
     }
     let [client, dealer] =
         [trade.reference.client, trade.reference.dealer].map(|key| get_account_name(&market, &key));
@@ -164,6 +169,11 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
         "nullifier",
     ];
     format.print_table(lines, &summarized_columns)?;
+    if !trade.are_prices_exact {
+        print_text(
+            "\nThe file has no memo key, so its prices are verified ONLY up to the rounding of their cash.",
+        )?;
+    }
     if trade.quotes.is_empty() {
         return print_text("\nThe file has no auction, so it does not show that this was the best quote.");
     }

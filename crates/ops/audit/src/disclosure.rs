@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, Secret, SignatureBatch, impl_redacted_debug};
 use vireo_market::{
-    CurrencyValue, Market, RankedLine, compute_padding_value,
+    CurrencyValue, Market, MemoKey, RankedLine, compute_padding_value,
     messages::{MatchNotice, QuotedPrices},
     open_scores,
 };
@@ -37,6 +37,8 @@ pub enum DisclosureError {
     WrongQuotes,
     #[error("a losing quote was better than the winning one")]
     BetterQuoteLost,
+    #[error("the disclosed terms are not those of the trade's memo on the ledger")]
+    WrongMemo,
 }
 
 /// What a venue told the client of its auction.
@@ -61,6 +63,8 @@ pub struct Disclosure {
     pub memo: TradeMemo,
     /// Only a client has it.
     pub auction: Option<CertifiedAuction>,
+    /// Encrypts `memo` to the discloser's memo in `first_receipt`, which binds the prices. A file below version 3 has none.
+    pub memo_key: Option<MemoKey>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -88,6 +92,8 @@ pub struct DisclosedTrade {
     pub lines: Vec<TradeLine>,
     /// Every quote that the decision lists, the winner first. Empty without an auction.
     pub quotes: Vec<DisclosedQuote>,
+    /// If false, each price is verified only up to the rounding of its line's cash.
+    pub are_prices_exact: bool,
 }
 
 fn get_trade(receipt: &Receipt) -> Option<(&TradeEffects, Option<&Ranking>)> {
@@ -107,8 +113,10 @@ impl Disclosure {
     ) -> Option<Self> {
         let (effects, _) = get_trade(&first_receipt)?;
         let party = if effects.reference.client == viewer.account { Party::Client } else { Party::Dealer };
-        let memo = TradeMemo::open(&effects.get_party(party).memo, &viewer.viewing_key)?;
-        Some(Self { first_receipt, final_receipt, memo, auction: None })
+        let sealed_memo = &effects.get_party(party).memo;
+        let memo = TradeMemo::open(sealed_memo, &viewer.viewing_key)?;
+        let memo_key = Some(viewer.viewing_key.derive_memo_key(*sealed_memo.0.first_chunk()?));
+        Some(Self { first_receipt, final_receipt, memo, auction: None, memo_key })
     }
 
     /// `market` supplies the names and terms of the assets, so the verifier must trust its own copy of it.
@@ -143,8 +151,23 @@ impl Disclosure {
             }
             None => Vec::new(),
         };
+        if let Some(memo_key) = &self.memo_key
+            && ![&effects.client.memo, &effects.dealer.memo].contains(&&self.memo.seal(memo_key))
+        {
+            return Err(DisclosureError::WrongMemo);
+        }
+        let are_prices_exact =
+            self.memo_key.is_some() || quotes.first().is_some_and(|winner| !winner.prices.is_empty());
         let mode = if claim_ranking.is_some() { Mode::Optimistic } else { Mode::Proven };
-        Ok(DisclosedTrade { reference: effects.reference, mode, accepted, state, lines, quotes })
+        Ok(DisclosedTrade {
+            reference: effects.reference,
+            mode,
+            accepted,
+            state,
+            lines,
+            quotes,
+            are_prices_exact,
+        })
     }
 
     fn open_lines(

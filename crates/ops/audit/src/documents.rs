@@ -13,7 +13,7 @@ use vireo_runtime::{ChangeReceipt, FileError, FormatVersion, read_json, write_js
 
 use crate::{CertifiedAuction, Disclosure};
 
-const DISCLOSURE_VERSION: u32 = 2;
+const DISCLOSURE_VERSION: u32 = 3;
 
 /// A disclosure of version 1, whose auction has no currency values.
 type DisclosureV1 = (
@@ -23,6 +23,13 @@ type DisclosureV1 = (
     Option<(DecisionCertificate, ProvedDecision, Vec<QuotedPrices>)>,
 );
 
+/// A disclosure of version 2, which has no memo key.
+type DisclosureV2 = (Arc<Receipt>, Option<Arc<Receipt>>, TradeMemo, Option<CertifiedAuction>);
+
+fn convert_disclosure_v2((first_receipt, final_receipt, memo, auction): DisclosureV2) -> Disclosure {
+    Disclosure { first_receipt, final_receipt, memo, auction, memo_key: None }
+}
+
 fn convert_disclosure((first_receipt, final_receipt, memo, auction): DisclosureV1) -> Disclosure {
     let auction = auction.map(|(certificate, decision, quotes)| CertifiedAuction {
         certificate,
@@ -31,7 +38,7 @@ fn convert_disclosure((first_receipt, final_receipt, memo, auction): DisclosureV
         currency_values: Vec::new(),
         padding_salt: vireo_crypto::Secret::from_bytes([0; 32]),
     });
-    Disclosure { first_receipt, final_receipt, memo, auction }
+    convert_disclosure_v2((first_receipt, final_receipt, memo, auction))
 }
 
 /// Other fields are ignored and `version` is optional, so that an API response with a `receipt` is a receipt file.
@@ -113,6 +120,7 @@ pub fn read_disclosure_file(
     let file: DisclosureFile = read_json(path)?;
     let disclosure = match file.version {
         1 => convert_disclosure(decode_field(path, "disclosure", &file.disclosure)?),
+        2 => convert_disclosure_v2(decode_field(path, "disclosure", &file.disclosure)?),
         DISCLOSURE_VERSION => decode_field(path, "disclosure", &file.disclosure)?,
         version => {
             let reason = format!("version {version} is not supported, expected 1 to {DISCLOSURE_VERSION}");

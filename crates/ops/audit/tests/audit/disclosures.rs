@@ -248,7 +248,9 @@ fn refuse_invented_ties_in_a_stored_decision_under_another_salt() {
 #[test]
 fn accept_only_the_price_under_the_terms_at_the_time_of_the_trade() {
     let mut chain = TestChain::new(TestNetwork::default());
-    let original = Disclosure { auction: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
+    // With a memo key, no altered price verifies under any terms.
+    let original =
+        Disclosure { auction: None, memo_key: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
     let previous = chain.network.market.get_instrument(&BOND_ID.parse().unwrap()).unwrap().clone();
     let (mut instrument, mut altered) = (previous.clone(), original.clone());
     let InstrumentKind::Bond(bond) = &mut instrument.kind else { panic!("expected a bond") };
@@ -270,10 +272,26 @@ fn accept_only_the_price_under_the_terms_at_the_time_of_the_trade() {
 }
 
 #[test]
-#[should_panic(expected = "an altered price verifies")]
 fn refuse_a_price_that_is_altered_within_the_rounding_of_its_cash() {
     let mut chain = TestChain::new(TestNetwork::default());
     let mut disclosure = Disclosure { auction: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
     disclosure.memo.lines[0].price += 1;
     assert!(verify_disclosure(&chain, &disclosure).is_err(), "an altered price verifies");
+}
+
+#[test]
+fn report_exact_prices_only_with_a_memo_key_or_an_auction() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let original = disclose_bond_trade(&mut chain, "A1", Mode::Proven);
+    for (has_memo_key, has_auction) in [(true, false), (false, true), (false, false)] {
+        let mut disclosure = original.clone();
+        disclosure.memo_key.take_if(|_| !has_memo_key);
+        disclosure.auction.take_if(|_| !has_auction);
+        let trade = verify_disclosure(&chain, &disclosure).unwrap();
+        assert_eq!(trade.are_prices_exact, has_memo_key || has_auction);
+    }
+
+    let mut altered = original;
+    altered.memo_key.as_mut().unwrap().key = Secret::from_bytes([9; 32]);
+    assert_eq!(verify_disclosure(&chain, &altered), Err(DisclosureError::WrongMemo));
 }
