@@ -40,7 +40,7 @@ const MIN_BACKFILL_BLOCKS: u64 = 600;
 pub(crate) struct LedgerUnavailable;
 
 /// Without a query, it reads the latest header from a quorum.
-type Read = (Option<Query>, oneshot::Sender<VerifiedRead>);
+pub(crate) type Read = (Option<Query>, oneshot::Sender<VerifiedRead>);
 
 pub(crate) struct NetworkState {
     pub configuration: Arc<Configuration>,
@@ -65,6 +65,25 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// Returns a session without connections, and the reads that it needs answered.
+    pub fn new(
+        configuration: Arc<Configuration>,
+        addresses: AddressBook,
+        disputes: Arc<Mutex<Disputes>>,
+    ) -> (Arc<Self>, mpsc::Receiver<Read>) {
+        let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
+        let (block_age, venues, ledger, reports) = Default::default();
+        let session = Arc::new(Self {
+            state: Mutex::new(NetworkState { configuration, head: None, block_age, venues, ledger, reports }),
+            is_synchronized: watch::Sender::new(false),
+            addresses,
+            disputes,
+            reads,
+            used_at: Mutex::new(Instant::now()),
+        });
+        (session, read_receiver)
+    }
+
     /// Starts a task that follows the network until [`Self::record_use`] has not been called for a while.
     pub async fn start(
         configuration: Arc<Configuration>,
@@ -77,16 +96,7 @@ impl Session {
             Endpoint::start(EndpointConfig { addresses: addresses.clone(), ..config }).await?;
         endpoint.add_changed_peers(&configuration);
         let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
-        let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
-        let (block_age, venues, ledger, reports) = Default::default();
-        let session = Arc::new(Self {
-            state: Mutex::new(NetworkState { configuration, head: None, block_age, venues, ledger, reports }),
-            is_synchronized: watch::Sender::new(false),
-            addresses,
-            disputes,
-            reads,
-            used_at: Mutex::new(Instant::now()),
-        });
+        let (session, read_receiver) = Self::new(configuration, addresses, disputes);
         let result = session.clone();
         tokio::spawn(async move {
             tokio::select! {
@@ -117,8 +127,13 @@ impl Session {
         if height <= self.read_head().await?.height {
             return Ok(height > 0);
         }
+        Ok(height <= self.read_latest_height().await?)
+    }
+
+    /// Returns a height that is not below any certified one. It needs a quorum.
+    pub async fn read_latest_height(&self) -> Result<u64, LedgerUnavailable> {
         match self.read(None).await? {
-            VerifiedRead::State { header, .. } => Ok(height <= header.height),
+            VerifiedRead::State { header, .. } => Ok(header.height),
             _ => Err(LedgerUnavailable),
         }
     }
