@@ -6,7 +6,7 @@ import signal
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -202,3 +202,23 @@ def test_refuse_an_invalid_deposit_request(sandbox: Sandbox, query: str, deposit
     response = send_until_final(sandbox.load_endpoints()["issuers"][0], f"/v1/deposits{query}", deposit)
 
     assert get_error(response) == (400, "invalid_argument")
+
+
+def test_refuse_min_height_while_the_gateway_lacks_a_market_update(sandbox: Sandbox, tmp_path: Path) -> None:
+    (tmp_path / "instruments.csv").write_text(INSTRUMENTS.replace("NEW-BOND", "LATE-BOND"))
+    decision_nodes = [node["name"] for node in sandbox.load_endpoints()["nodes"] if "decision" in node["name"]]
+    order = {"order_id": "late-listing", "lines": [{**LINE, "instrument": "LATE-BOND"}], "dealers": ["dealer-2"]}
+    with ExitStack() as stack:
+        with pause_nodes(sandbox, [CLIENT_GATEWAY]):
+            apply_change(sandbox, tmp_path / "change.json", "list-instruments", tmp_path / "instruments.csv")
+            stack.enter_context(pause_nodes(sandbox, decision_nodes))
+        query = f"?min_height={send_transfer(sandbox, 'after-listing', 'client-1')}"
+
+        responses = [sandbox.send_request("client-2", "POST", "/v1/orders" + query, json=order)]
+        for path in ["/v1/instruments", "/v1/members", "/v1/status"]:
+            responses.append(sandbox.send_request("client-2", "GET", path + query))
+
+        assert [response.status_code for response in responses] == [412] * 4
+        assert call_api(sandbox, "client-2", "/v1/balances" + query)["balances"]
+    instruments = call_api(sandbox, "client-2", "/v1/instruments" + query)["items"]
+    assert "LATE-BOND" in [instrument["instrument_id"] for instrument in instruments]

@@ -5,7 +5,7 @@ use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use vireo_gateway::{
-    api::GatewayClient,
+    api::{Call, GatewayClient},
     front_end::{ByteBudget, Directory, Readiness},
 };
 use vireo_market::{Market, MemberId};
@@ -135,5 +135,20 @@ impl Service {
         let message =
             format!("the gateway was at height {height}, and has not reached min_height {min_height}");
         Err(Error::new(ErrorCode::HeightNotReached, message))
+    }
+
+    /// Returns a market that is no older than `min_height`. The ledger has only the digest of an update, so a gateway
+    /// can be complete at a block and still lack its update.
+    pub async fn wait_for_market(&self, member: &MemberId, min_height: Option<u64>) -> Result<Arc<Market>> {
+        self.wait_for_height(member, min_height).await?;
+        if let Some(min_height) = min_height {
+            let check = self.client.send_call(Call::CheckMarket { min_height });
+            tokio::time::timeout(HEIGHT_TIMEOUT, check).await.map_err(|_| {
+                let message =
+                    format!("the gateway lacks a change of the market up to min_height {min_height}");
+                Error::new(ErrorCode::HeightNotReached, message)
+            })??;
+        }
+        Ok(self.get_market())
     }
 }

@@ -268,6 +268,10 @@ pub enum Call {
         member: MemberId,
         order: NewOrder,
     },
+    /// Fails as `Unavailable` until the market has every update and every scheduled roll up to `min_height`.
+    CheckMarket {
+        min_height: u64,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -341,6 +345,7 @@ pub enum Reply {
     },
     OpenOrders(Vec<OrderStatus>),
     Prices(super::PriceReport),
+    MarketChecked,
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

@@ -1,13 +1,13 @@
 //! Authorizes API calls and passes them to their components.
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::check_count;
+use vireo_protocol::{ChangeAction, check_count};
 
 use super::GatewayCore;
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply, Setting},
-    context::{CallResult, Caller, create_argument_error},
+    context::{CallResult, Caller, Context, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
     orders::list_order_ids,
     reads::{get_balances, get_stream_head},
@@ -51,9 +51,25 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         | Call::GetVenue { .. }
         | Call::GetBlockTime { .. }
         | Call::PollEvents(_)
+        | Call::CheckMarket { .. }
         | Call::GetPricePublication { .. }
         | Call::ListMarketUpdates { .. } => accounts.authorize_reader(key).map(|()| BOND_ACCOUNT),
     }
+}
+
+fn check_market(context: &Context, min_height: u64) -> CallResult {
+    let updates = context.configuration.list_changes().iter().filter(|certified| {
+        matches!(certified.get_change().action, ChangeAction::ChangeMarket { .. })
+            && certified.get_header().height <= min_height
+    });
+    if context.complete.is_none_or(|complete| complete.height < min_height)
+        || context.market.get_update_count() < updates.count() as u64
+        || context.market.is_roll_due(context.ledger.get_header())
+    {
+        let message = format!("the gateway's market is below min_height {min_height}");
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    Ok(Some(Reply::MarketChecked))
 }
 
 impl GatewayCore {
@@ -193,6 +209,7 @@ impl GatewayCore {
             Call::ListMarketUpdates { first_index } => {
                 Ok(Some(Reply::MarketUpdates(context.market.list_updates(first_index).to_vec())))
             }
+            Call::CheckMarket { min_height } => check_market(context, min_height),
             Call::PollEvents(poll) => {
                 context.events.add_poll(context.now_ms, caller, poll);
                 Ok(None)

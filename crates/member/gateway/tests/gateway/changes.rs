@@ -238,6 +238,23 @@ fn report_a_deposit_of_a_new_asset_only_once_the_gateway_has_its_listing() {
 }
 
 #[test]
+fn confirm_the_market_of_a_height_only_once_the_gateway_has_its_updates() {
+    let mut fixture = Fixture::new_funded(2);
+    withhold_updates(&mut fixture, vec![get_gateway(CLIENT)]);
+    change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    let height = fixture.network.configuration.list_changes().last().unwrap().get_header().height;
+
+    let [earlier_id, later_id] =
+        [height - 1, height].map(|min_height| fixture.start_call(CLIENT, Call::CheckMarket { min_height }));
+    fixture.run_for(2_000);
+
+    assert_eq!(fixture.take_reply(earlier_id), Some(Ok(Reply::MarketChecked)));
+    assert_eq!(fixture.take_reply(later_id), None);
+    withhold_updates(&mut fixture, Vec::new());
+    assert_eq!(fixture.wait_for_reply(later_id), Ok(Reply::MarketChecked));
+}
+
+#[test]
 fn settle_the_claim_of_a_suspended_client_and_refuse_its_orders_until_it_is_reinstated() {
     let mut fixture = Fixture::new_funded(3);
     fixture.submit_order(&create_order("pending", MILLION, Mode::Optimistic)).unwrap();

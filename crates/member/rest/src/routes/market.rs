@@ -16,9 +16,8 @@ pub(super) async fn get_status(
     caller: Caller,
     Query(parameters): Query<ReadParameters>,
 ) -> Result<Json<Status>> {
-    caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
+    let market = caller.wait_for_market(&caller.identity.member, parameters.min_height).await?;
     let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
-    let market = caller.get_market();
     Ok(Json(Status {
         member_id: caller.identity.member.to_string(),
         role: caller.identity.role.into(),
@@ -43,8 +42,7 @@ pub(super) async fn list_instruments(
     caller: Caller,
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Instrument>>> {
-    caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    let market = caller.get_market();
+    let market = caller.wait_for_market(&caller.identity.member, page.min_height).await?;
     page.select_page(&market.instruments, |instrument| Instrument::new(&market, instrument)).map(Json)
 }
 
@@ -55,7 +53,6 @@ pub(super) async fn list_members(
     caller: Caller,
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Member>>> {
-    caller.wait_for_height(&caller.identity.member, page.min_height).await?;
-    let market = caller.get_market();
+    let market = caller.wait_for_market(&caller.identity.member, page.min_height).await?;
     page.select_page(&market.members, Member::from).map(Json)
 }

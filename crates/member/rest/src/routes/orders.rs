@@ -42,7 +42,8 @@ pub(super) async fn submit_order(
     Query(parameters): Query<OrderParameters>,
     Body(order): Body<NewOrder>,
 ) -> Result<Json<Order>> {
-    let order = order.parse(&caller.get_market())?;
+    let market = caller.wait_for_market(&caller.identity.member, parameters.min_height).await?;
+    let order = order.parse(&market)?;
     report_order(&caller, parameters, async {
         Ok(caller.client.submit_order(caller.get_member(), order).await?)
     })
