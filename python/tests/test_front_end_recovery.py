@@ -206,8 +206,14 @@ def test_refuse_an_invalid_deposit_request(sandbox: Sandbox, query: str, deposit
 
 def test_refuse_min_height_while_the_gateway_lacks_a_market_update(sandbox: Sandbox, tmp_path: Path) -> None:
     (tmp_path / "instruments.csv").write_text(INSTRUMENTS.replace("NEW-BOND", "LATE-BOND"))
-    decision_nodes = [node["name"] for node in sandbox.load_endpoints()["nodes"] if "decision" in node["name"]]
-    order = {"order_id": "late-listing", "lines": [{**LINE, "instrument": "LATE-BOND"}], "dealers": ["dealer-2"]}
+    decision_nodes = [
+        node["name"] for node in sandbox.load_endpoints()["nodes"] if "decision" in node["name"]
+    ]
+    order = {
+        "order_id": "late-listing",
+        "lines": [{**LINE, "instrument": "LATE-BOND"}],
+        "dealers": ["dealer-2"],
+    }
     with ExitStack() as stack:
         with pause_nodes(sandbox, [CLIENT_GATEWAY]):
             apply_change(sandbox, tmp_path / "change.json", "list-instruments", tmp_path / "instruments.csv")
