@@ -33,7 +33,9 @@ use crate::{
     watcher::{Claim, NoticeLookup, Watcher},
 };
 
-const LOG_VERSION: u32 = 4;
+const LOG_VERSION: u32 = 5;
+/// A checkpoint of this version ends before [`CheckpointHistory::answers`].
+const NO_ANSWERS_VERSION: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
@@ -282,6 +284,9 @@ fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<LogRecord>> {
 fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
     if version == version3::VERSION {
         return Ok(decode_body::<version3::Checkpoint>(body)?.into());
+    }
+    if version == NO_ANSWERS_VERSION {
+        return decode_body(&[body, &encode(&AnswerLog::default())].concat());
     }
     decode_body(body)
 }

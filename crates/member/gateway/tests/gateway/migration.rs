@@ -1,4 +1,4 @@
-//! A gateway starts on a log of version 3. The entries are tuples, so that no change to a type can change them.
+//! A gateway starts on a log of an earlier version. The entries are tuples, so that no change to a type can change them.
 
 use borsh::BorshSerialize;
 use vireo_crypto::hash;
@@ -74,5 +74,32 @@ fn recover_the_open_and_failed_orders_of_a_version_3_log() {
         let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
         assert_eq!(orders.iter().map(|order| &order.order_id).collect::<Vec<_>>(), ["old", "recent", "open"]);
         assert_eq!(fixture.count_trades(), 1);
+    }
+}
+
+#[test]
+fn recover_the_failures_of_a_version_4_checkpoint() {
+    let (mut fixture, gateway, keys) =
+        (Fixture::new_funded(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let nullifier = compute_order_nullifier(&network_id, &client, &keys.viewing_key.derive_order_tag("old"));
+    let failures = (vec![(client, "old", nullifier, Failure::Unfunded, 7u64)], vec![(client, 7u64)]);
+    // The accounts, payments, finished orders and old trades precede the failures. The open orders, claims, own claims and
+    // attempt inputs follow them.
+    let checkpoint = ([EMPTY_LIST; 4], failures, [EMPTY_LIST; 4]);
+    fixture
+        .simulation
+        .restore_disk(gateway, DiskCopy::from_entries([encode(&(4u32, network_id, 1u64, 2u8, checkpoint))]));
+
+    // The second start reads a log with entries of both versions.
+    for order_id in ["first", "second"] {
+        fixture.simulation.restart_node(gateway);
+
+        fixture.submit_order(&create_test_order(order_id)).unwrap();
+        fixture.wait_for_settlement(order_id, DEALERS[1]);
+        let reply =
+            fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag: None });
+        let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
+        assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["old"]);
     }
 }
