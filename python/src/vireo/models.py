@@ -335,6 +335,7 @@ class PaymentEvent(LedgerEvent):
     items: list[PaymentItem]
     reference: str
     purpose: PaymentPurpose | None
+    withdrawal_nullifier: str | None
 
 
 Event = Annotated[

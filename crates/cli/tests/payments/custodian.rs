@@ -76,6 +76,10 @@ fn deposit_and_decide_withdrawals_through_the_rest_api() {
         test.list_events("client-1", ["payment_id", "purpose", "reference"])[4..],
         [json!(["W1", "withdrawal_approved", ""]), json!(["W2", "withdrawal_rejected", "closed"])]
     );
+    assert_eq!(
+        test.list_events("client-1", ["withdrawal_nullifier"])[4..],
+        test.list_events("client-1", ["nullifier"])[2..4]
+    );
 }
 
 #[test]

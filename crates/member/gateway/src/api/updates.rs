@@ -94,6 +94,8 @@ pub struct PaymentUpdate {
     pub purpose: Option<PaymentPurpose>,
     /// The coupon that a deposit pays.
     pub coupon: Option<vireo_market::Distribution>,
+    /// The nullifier of the withdrawal that a deposit approves or rejects.
+    pub withdrawal: Option<Nullifier>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

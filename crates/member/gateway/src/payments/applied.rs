@@ -85,6 +85,10 @@ pub(crate) fn create_payment_update(
         }
         _ => ((effects.kind == PaymentKind::Redemption).then_some(PaymentPurpose::Redemption), None),
     };
+    let withdrawal = match terms.remittance {
+        Some(Remittance::Decision { withdrawal, .. }) => Some(withdrawal),
+        _ => None,
+    };
     let reference = terms.get_reference().to_owned();
     let items = terms.items.into_iter().map(|item| PaymentItem {
         payment_id: item.id,
@@ -103,6 +107,7 @@ pub(crate) fn create_payment_update(
         reference,
         purpose,
         coupon,
+        withdrawal,
     })
 }
 

@@ -988,6 +988,18 @@ fn reject_a_withdrawal_that_was_signed_under_rules_1() {
     commit_change(&mut fixture, adoption, &[]);
     fixture.run_for(1_000);
     replies.extend([send_decision(&mut fixture, 2, true), send_decision(&mut fixture, 3, false)]);
+    fixture.run_for(1_000);
+    let decisions = fixture.events.iter().filter_map(|event| match &event.kind {
+        EventKind::Payment { update: Some(update), .. } => Some((update.purpose?, update.withdrawal)),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(decisions),
+        [
+            (PaymentPurpose::WithdrawalApproved, Some(withdrawals[2].nullifier)),
+            (PaymentPurpose::WithdrawalRejected, Some(withdrawals[3].nullifier))
+        ]
+    );
 
     fixture.simulation.wipe_node(derive_test_key("issuer"));
     fixture.simulation.restart_node(derive_test_key("issuer"));

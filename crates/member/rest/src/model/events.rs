@@ -92,6 +92,9 @@ pub(crate) struct PaymentEvent {
     /// A redemption is a withdrawal of the bond that also credits the same amount of its currency.
     #[schema(required)]
     purpose: Option<PaymentPurpose>,
+    /// The `nullifier` of the withdrawal that an issuer's decision answers. Null for any other payment.
+    #[schema(required, value_type = Option<String>)]
+    withdrawal_nullifier: Option<Nullifier>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -160,6 +163,7 @@ impl EventBody {
             items,
             reference,
             purpose,
+            withdrawal,
             ..
         } = update;
         let entry = LedgerEntry { nullifier, sequence, height, time: format_time(wall_time_ms) };
@@ -178,6 +182,7 @@ impl EventBody {
             items,
             reference,
             purpose: purpose.map(Into::into),
+            withdrawal_nullifier: withdrawal,
         })
     }
 
