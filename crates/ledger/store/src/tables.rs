@@ -32,6 +32,8 @@ const FILE_BYTES: u64 = 16 << 20;
 const MAX_UNMERGED_RUNS: u8 = 8;
 /// Enough for 64 GiB of tables.
 const MAX_OPEN_FILES: usize = 4096;
+/// The file in which lsm-tree names the list of a tree's tables.
+const CURRENT_VERSION_FILE: &str = "current";
 
 /// The key of a table that has one row.
 pub(crate) const ONLY_KEY: u8 = 0;
@@ -145,10 +147,29 @@ impl WriteBatch {
     }
 }
 
+/// Empties both trees if either has no [`CURRENT_VERSION_FILE`], so that the log rebuilds them. lsm-tree would treat
+/// that tree as new, and then fail to create a table whose file still exists.
+fn discard_unlisted_tables(directory: &Path) -> io::Result<()> {
+    let trees = [LIVE_SETTINGS, PERMANENT_SETTINGS].map(|settings| directory.join(settings.directory_name));
+    if fs::exists(trees[0].join(CURRENT_VERSION_FILE))? && fs::exists(trees[1].join(CURRENT_VERSION_FILE))? {
+        return Ok(());
+    }
+    let ignore_absence = |result: io::Result<()>| match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    };
+    for tree in trees {
+        ignore_absence(fs::remove_file(tree.join(CURRENT_VERSION_FILE)))?;
+        ignore_absence(fs::remove_dir_all(tree.join("tables")))?;
+        ignore_absence(sync_directory(&tree))?;
+    }
+    Ok(())
+}
+
 /// Checks the file that lists a tree's tables against the checksum that lsm-tree records but does not verify. It would
 /// delete each table that a damaged list omits.
 fn verify_version_file(directory: &Path) -> Result<()> {
-    let path = directory.join("current");
+    let path = directory.join(CURRENT_VERSION_FILE);
     let bytes = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result.map_err(|source| StoreError::Io { path: path.clone(), source })?,
@@ -238,6 +259,7 @@ pub(crate) struct Tables {
 impl Tables {
     pub fn open(directory: &Path) -> Result<Self> {
         create_private_directory(directory)
+            .and_then(|()| discard_unlisted_tables(directory))
             .map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
         let tables = Self {
             live: Tree::open(directory, &LIVE_SETTINGS)?,

@@ -183,6 +183,24 @@ fn stop_at_damaged_tables_and_rebuild_deleted_ones() {
 }
 
 #[test]
+fn rebuild_the_tables_at_the_first_start_without_a_current_version_file() {
+    let model = Model::new(1, 60);
+    for path in ["tables/live/current", "tables/permanent/current"] {
+        // No compaction has deleted the first table, whose id a new tree uses again.
+        let options = StoreOptions { checkpoint_blocks: 20, ..NO_CHECKPOINTS };
+        let directory = create_store_directory(&model, options);
+        fs::remove_file(directory.path().join(path)).unwrap();
+        for _ in 0..2 {
+            let (mut store, reader) = model.open_store(&directory);
+            store.sync().unwrap();
+            model.check_complete_store(&reader);
+            drop(store);
+            assert!(reader.export_snapshot().unwrap().is_some(), "no checkpoint is written without {path}");
+        }
+    }
+}
+
+#[test]
 fn recover_from_a_crash_between_the_two_trees_and_stop_if_the_nullifiers_are_older() {
     let model = Model::new(1, 100);
     let (newer, older) = (tempdir().unwrap(), tempdir().unwrap());
