@@ -9,4 +9,3 @@ Model reviews listed these. Nothing here was fixed: each entry says whether it f
 | A client measures a dealer's holding by trading, and so infers others' trades | Nothing may go negative, so a fill shows that the dealer held the amount. Only the dealer's program can decline earlier than its holding requires. |
 | A dealer tells that a request traded | Anyone may challenge, so each claim's time is public. On a quiet network only the request can explain it. Cover traffic would hide it, and was not built. |
 | A venue infers a member's trades elsewhere | It proves the change of each trade, so it knows the inputs' totals. This follows from proving at the venue, and not from the separation of duties. Members that proved their own change would end it, which is [another protocol](venue-choice.md). |
-| A delisted reader of a drop copy keeps listing nullifiers and outcomes | Capabilities have no expiry. This follows from nothing: an expiry in the signed capability would end it, and was not built. |

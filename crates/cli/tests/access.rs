@@ -187,8 +187,15 @@ fn check_each_readers_rights(test: &TestNetwork, client: &SigningKey, dealer: &S
     }
 
     let network_id = *test.network.load_configuration().unwrap().get_network_id();
-    let for_drop_copy =
-        |reader: &_| ReadCapability::with_scope(&network_id, &readers[3].1, reader, ReadScope::VenueTrades);
+    let sign_with_expiry = |reader: &_, expiry_ms| {
+        ReadCapability::with_scope(&network_id, &readers[3].1, reader, ReadScope::VenueTrades { expiry_ms })
+    };
+    let for_drop_copy = |reader: &_| sign_with_expiry(reader, u64::MAX);
+    let sign_expired = |reader: &_| sign_with_expiry(reader, 1);
+    assert_eq!(test.read_with(sign_expired, Query::Public(trades[0])), ReadResult::Unauthorized);
+    let extend_expired =
+        |reader: &_| ReadCapability { scope: for_drop_copy(reader).scope, ..sign_expired(reader) };
+    assert_eq!(test.read_with(extend_expired, Query::Public(trades[0])), ReadResult::Unauthorized);
     let queries =
         [Query::Public(trades[0]), Query::Public(trades[1]), create_records_query(Stream::Disputes(0))];
     assert_eq!(

@@ -6,13 +6,20 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     process::Stdio,
+    time::Duration,
 };
 
 use serde_json::{Value, json};
+use vireo_decision::drop_copy::{CAPABILITY_LIFETIME_MS, DropCopyRequest, TermsResponse};
 use vireo_harness::{
     network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
+use vireo_protocol::{
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, ReadScope},
+    wire::Envelope,
+};
+use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use self::support::{KillOnDrop, TestDirectory, TestNetwork};
 
@@ -135,6 +142,56 @@ fn keep_the_terms_while_each_node_is_wiped_once_the_previous_one_is_ready() {
     (0..7).for_each(|index| test.restart_nodes(index..index + 1, Some("")));
 
     assert_eq!(test.read_feed(""), feed);
+}
+
+/// Returns the expiry of a new capability, and the ledger time after it was granted.
+async fn request_capability_expiry_ms(test: &TestNetwork) -> (u64, u64) {
+    let endpoints = test.network.get_endpoints();
+    let signing_key = vireo_crypto::SigningKey::from_secret(
+        &vireo_runtime::read_key_file(test.get_path("reader.key")).unwrap(),
+    );
+    let config = EndpointConfig {
+        addresses: endpoints.create_address_book(),
+        max_queue_age: Duration::from_secs(60),
+        ..EndpointConfig::new(signing_key)
+    };
+    let (endpoint, mut events) = Endpoint::start(config).await.unwrap();
+    let mut send_request = async |request| {
+        endpoint.send(request);
+        loop {
+            if let TransportEvent::Message(response) = events.recv().await.unwrap() {
+                return response;
+            }
+        }
+    };
+    let [decision_node, settlement_node] =
+        ["decision-0-0", "settlement-0"].map(|name| endpoints.get_node(name).unwrap().key);
+    let request = DropCopyRequest::Capability { reader: endpoint.get_public_key() };
+    let response = send_request(Envelope::new(decision_node, &request)).await;
+    let Ok(TermsResponse::Capability(capability)) = response.decode() else {
+        panic!("expected a capability")
+    };
+    let ReadScope::VenueTrades { expiry_ms } = capability.scope else {
+        panic!("expected the scope VenueTrades")
+    };
+    let query = Query::State { keys: Vec::new() };
+    let request = LedgerRequest::Read(ReadRequest { request_id: 0, min_height: 1, max_wait_ms: 0, query });
+    let response = send_request(Envelope::new(settlement_node, &request)).await;
+    let Ok(LedgerResponse::Read { result: ReadResult::State(state), .. }) = response.decode() else {
+        panic!("expected a state")
+    };
+    (expiry_ms, state.certificate.header.ledger_time_ms)
+}
+
+#[test]
+fn grant_a_capability_that_expires() {
+    let test = TestNetwork::start();
+    let (expiry_ms, ledger_time_ms) = test.runtime.block_on(request_capability_expiry_ms(&test));
+    // The two nodes' latest headers can differ.
+    assert!(
+        expiry_ms.abs_diff(ledger_time_ms + CAPABILITY_LIFETIME_MS) < CAPABILITY_LIFETIME_MS / 2,
+        "expiry_ms {expiry_ms}, ledger_time_ms {ledger_time_ms}"
+    );
 }
 
 #[test]

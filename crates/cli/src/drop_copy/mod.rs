@@ -4,16 +4,20 @@ mod outcomes;
 mod rows;
 mod terms;
 
-use std::{io::Write, path::PathBuf};
+use std::{
+    io::Write,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use vireo_crypto::PublicKey;
-use vireo_decision::drop_copy::{MAX_TRADES_PER_REQUEST, PERIOD_MS};
+use vireo_decision::drop_copy::{CAPABILITY_LIFETIME_MS, MAX_TRADES_PER_REQUEST, PERIOD_MS};
+use vireo_ledger_client::ReadError;
 use vireo_market::{Date, Market};
 use vireo_protocol::{
     Header, VenueId,
-    rpc::{PublicQuery, Selection},
+    rpc::{PublicPage, PublicQuery, Selection},
 };
 use vireo_runtime::write_private_file;
 
@@ -32,6 +36,7 @@ const DAY_MS: u64 = 86_400_000;
 /// How far beyond a day its blocks are searched. After a correction of the clocks or a change of the time zone, they are
 /// not contiguous.
 const SCAN_MARGIN_MS: u64 = 2 * DAY_MS;
+const CAPABILITY_RENEWAL_INTERVAL: Duration = Duration::from_millis(CAPABILITY_LIFETIME_MS / 4);
 const FETCH_ADVICE: &str = "run `vireo change submit` on that change's file, or `vireo market fetch`";
 
 #[derive(clap::Subcommand)]
@@ -100,8 +105,7 @@ struct TradeSource {
     /// The latest header at the start of the command.
     start_header: Header,
     terms_reader: TermsReader,
-    /// The decision node whose capability lets `ledger` list the venue's trades.
-    grantor: Option<PublicKey>,
+    next_renewal_at: Instant,
 }
 
 impl TradeSource {
@@ -118,7 +122,15 @@ impl TradeSource {
             .into());
         }
         let terms_reader = TermsReader::start(&network, arguments.venue, signing_key).await?;
-        Ok(Self { arguments, network, market, ledger, start_header, terms_reader, grantor: None })
+        Ok(Self {
+            arguments,
+            network,
+            market,
+            ledger,
+            start_header,
+            terms_reader,
+            next_renewal_at: Instant::now(),
+        })
     }
 
     /// Returns a height whose header satisfies `is_reached` while its parent does not, or the one after `start_header`.
@@ -174,17 +186,31 @@ impl TradeSource {
         Ok(FeedCursor::from_height(self.estimate_height(self.start_header, unix_ms).await?))
     }
 
-    /// Obtains a capability, unless `ledger` has one from a current decision node.
+    /// Obtains a capability with which `ledger` can list the venue's trades for at least two renewal intervals.
     async fn renew_capability(&mut self) -> Result<()> {
-        let configuration = self.ledger.get_configuration();
-        let nodes = self.terms_reader.list_nodes(configuration)?;
-        if self.grantor.is_none_or(|grantor| !nodes.contains(&grantor)) {
-            let capability =
-                self.terms_reader.request_capability(configuration, self.ledger.get_transport_key()).await?;
-            self.grantor = Some(capability.grantor);
-            self.ledger.add_capability(capability);
-        }
+        self.next_renewal_at = Instant::now() + CAPABILITY_RENEWAL_INTERVAL;
+        let latest_header = self.ledger.read_latest_header().await?;
+        let (configuration, reader) = (self.ledger.get_configuration(), self.ledger.get_transport_key());
+        let min_expiry_ms = latest_header.ledger_time_ms + CAPABILITY_LIFETIME_MS / 2;
+        let capability = self.terms_reader.request_capability(configuration, reader, min_expiry_ms).await?;
+        self.ledger.add_capability(capability);
         Ok(())
+    }
+
+    async fn read_page(&mut self, first_height: u64) -> Result<PublicPage> {
+        if Instant::now() >= self.next_renewal_at {
+            self.renew_capability().await?;
+        }
+        let selection = Selection::Trades { venue: self.arguments.venue, first_height };
+        let query = PublicQuery { selection, max_height: u64::MAX };
+        match self.ledger.read_public_page(query).await {
+            // The capability has expired during the read, or its grantor has left the venue.
+            Err(error) if matches!(error.downcast_ref(), Some(ReadError::Unauthorized)) => {
+                self.renew_capability().await?;
+                self.ledger.read_public_page(query).await
+            }
+            result => result,
+        }
     }
 
     /// Returns the trades that become final in the next page of the ledger, if their trade date `is_selected`.
@@ -193,9 +219,7 @@ impl TradeSource {
         scanner: &mut OutcomeScanner,
         mut is_selected: impl FnMut(Date) -> bool,
     ) -> Result<Vec<ReportedTrade>> {
-        self.renew_capability().await?;
-        let selection = Selection::Trades { venue: self.arguments.venue, first_height: scanner.next_height };
-        let page = self.ledger.read_public_page(PublicQuery { selection, max_height: u64::MAX }).await?;
+        let page = self.read_page(scanner.next_height).await?;
         let trades = scanner.scan_page(&page, |header| is_selected(self.get_header_date(header)));
         let get_period = |trade: &FinalTrade| trade.accepted_header.ledger_time_ms / PERIOD_MS;
         let (mut sorted_trades, mut terms) = (Vec::from_iter(&trades), std::collections::BTreeMap::new());

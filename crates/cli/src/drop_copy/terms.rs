@@ -87,18 +87,21 @@ impl TermsReader {
         Ok(())
     }
 
-    /// Returns the first valid capability with which the transport key `reader` can list the venue's trades.
+    /// Returns the first valid capability with which the transport key `reader` can list the venue's trades
+    /// until at least the ledger time `min_expiry_ms`.
     pub async fn request_capability(
         &mut self,
         configuration: &Configuration,
         reader: PublicKey,
+        min_expiry_ms: u64,
     ) -> Result<ReadCapability> {
         self.endpoint.add_changed_peers(configuration);
         let (nodes, deadline) = (self.list_nodes(configuration)?, Instant::now() + self.timeout);
         let is_valid = |capability: &ReadCapability, node| {
             let mut batch = SignatureBatch::new();
             capability.add_signatures(configuration.get_network_id(), &reader, &mut batch);
-            (capability.grantor, capability.scope) == (node, ReadScope::VenueTrades)
+            capability.grantor == node
+                && matches!(capability.scope, ReadScope::VenueTrades { expiry_ms } if expiry_ms >= min_expiry_ms)
                 && batch.verify(&mut rand::rng()).is_ok()
         };
         let mut refusing_nodes = BTreeSet::new();

@@ -26,7 +26,9 @@ pub(crate) enum Signer {
     Grantor,
     Delegate,
     /// The grantor or its delegate, for [`ReadScope::VenueTrades`] only.
-    DropCopyGrantor,
+    DropCopyGrantor {
+        expiry_ms: u64,
+    },
 }
 
 /// Proof that each of some keys has given its read rights to one reader.
@@ -53,7 +55,7 @@ impl Grant {
             let signer = match (capability.scope, capability.delegation) {
                 (ReadScope::All, None) => Signer::Grantor,
                 (ReadScope::All, Some(_)) => Signer::Delegate,
-                (ReadScope::VenueTrades, _) => Signer::DropCopyGrantor,
+                (ReadScope::VenueTrades { expiry_ms }, _) => Signer::DropCopyGrantor { expiry_ms },
             };
             (capability.grantor, signer)
         };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
     Configuration, KeySet, StateKey, Stream, Venue, VenueCommittee, VenueId,
-    rpc::{Cursor, PublicQuery, Query, ReadScope, Selection},
+    rpc::{Cursor, PublicQuery, Query, Selection},
 };
 
 use crate::grants::{Grant, Grants, Signer};
@@ -85,7 +85,7 @@ impl ReadPolicy {
             ),
         };
         let permits_page = |query: &PublicQuery| match query.selection {
-            Selection::Trades { venue, .. } => ReaderKeys { required_scope: ReadScope::VenueTrades, ..keys }
+            Selection::Trades { venue, .. } => ReaderKeys { drop_copy_time_ms: Some(ledger_time_ms), ..keys }
                 .contains_venue_node(configuration, ledger_time_ms, venue),
             Selection::Blocks { .. } | Selection::Disputes { .. } | Selection::Nullifier { .. } => true,
         };
@@ -108,7 +108,7 @@ impl ReadPolicy {
     }
 
     fn get_keys<'a>(&'a self, reader: &'a PublicKey) -> ReaderKeys<'a> {
-        ReaderKeys { reader, grantors: self.grants.get_grantors(reader), required_scope: ReadScope::All }
+        ReaderKeys { reader, grantors: self.grants.get_grantors(reader), drop_copy_time_ms: None }
     }
 }
 
@@ -116,13 +116,17 @@ impl ReadPolicy {
 struct ReaderKeys<'a> {
     reader: &'a PublicKey,
     grantors: Option<&'a BTreeMap<PublicKey, Signer>>,
-    required_scope: ReadScope,
+    /// The ledger time at which a drop copy's capability must be valid, or `None` if its scope excludes the query.
+    drop_copy_time_ms: Option<u64>,
 }
 
 impl ReaderKeys<'_> {
     fn contains_any(&self, keys: &[PublicKey]) -> bool {
-        let is_in_scope = |signer: &Signer| {
-            *signer != Signer::DropCopyGrantor || self.required_scope == ReadScope::VenueTrades
+        let is_in_scope = |signer: &Signer| match *signer {
+            Signer::DropCopyGrantor { expiry_ms } => {
+                self.drop_copy_time_ms.is_some_and(|time_ms| time_ms < expiry_ms)
+            }
+            Signer::Grantor | Signer::Delegate => true,
         };
         keys.iter().any(|key| {
             key == self.reader

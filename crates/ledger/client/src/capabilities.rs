@@ -15,7 +15,10 @@ pub(crate) struct Capabilities {
 }
 
 impl Capabilities {
+    /// A capability of the same grantor as the last one renews and replaces it.
     pub fn add_capability(&mut self, capability: ReadCapability) {
+        self.capabilities.pop_if(|last| last.grantor == capability.grantor);
+        self.presented_counts = self.presented_counts.map(|count| count.min(self.capabilities.len()));
         self.capabilities.push(capability);
     }
 

@@ -102,10 +102,15 @@ impl Committee {
         self.market.quote_timeout_ms + AUCTION_RETENTION_MARGIN_MS
     }
 
-    /// Lets the transport key `reader` list this venue's trades at the ledger.
-    pub fn sign_trades_capability(&self, reader: &PublicKey) -> ReadCapability {
+    /// Lets the transport key `reader` list this venue's trades at the ledger, before the ledger time `expiry_ms`.
+    pub fn sign_trades_capability(&self, reader: &PublicKey, expiry_ms: u64) -> ReadCapability {
         let network_id = self.configuration.get_network_id();
-        ReadCapability::with_scope(network_id, &self.signing_key, reader, ReadScope::VenueTrades)
+        ReadCapability::with_scope(
+            network_id,
+            &self.signing_key,
+            reader,
+            ReadScope::VenueTrades { expiry_ms },
+        )
     }
 
     /// Returns `false` once another node has replaced this one, which then only defends its claims.

@@ -149,11 +149,7 @@ impl DecisionCore {
                     &mut effects.outbox,
                 );
             }
-            Channel::DropCopyRequest => self.endorser.drop_copy.handle_request(
-                &context.committee,
-                envelope,
-                &mut context.effects.outbox,
-            ),
+            Channel::DropCopyRequest => self.endorser.drop_copy.handle_request(context, envelope),
             Channel::DropCopyResponse => {
                 self.endorser.drop_copy.handle_response(context.now_ms, &context.committee, envelope)
             }

@@ -11,8 +11,10 @@ pub const MAX_CAPABILITIES_PER_REQUEST: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadScope {
     All,
-    /// Only [`super::Selection::Trades`].
-    VenueTrades,
+    /// Only [`super::Selection::Trades`], and only before the ledger time `expiry_ms`.
+    VenueTrades {
+        expiry_ms: u64,
+    },
 }
 
 /// Gives the read rights of `grantor` to one transport key. It is useless to whoever lacks that key.
@@ -43,11 +45,12 @@ fn compute_capability_digest(
     reader: &PublicKey,
     scope: ReadScope,
 ) -> Digest {
-    let domain = match scope {
-        ReadScope::All => "vireo/read-capability",
-        ReadScope::VenueTrades => "vireo/venue-trades-capability",
-    };
-    hash(domain, &(network_id, grantor, reader))
+    match scope {
+        ReadScope::All => hash("vireo/read-capability", &(network_id, grantor, reader)),
+        ReadScope::VenueTrades { expiry_ms } => {
+            hash("vireo/venue-trades-capability", &(network_id, grantor, reader, expiry_ms))
+        }
+    }
 }
 
 impl ReadDelegation {

@@ -12,6 +12,8 @@ use vireo_prover::LineAmounts;
 
 /// A member files a trade under the ledger time of its signature, divided by this. The ledger accepts it no earlier.
 pub const PERIOD_MS: u64 = 600_000;
+/// The ledger time for which a capability is valid, and so for which a delisted reader can still list trades.
+pub const CAPABILITY_LIFETIME_MS: u64 = 120_000;
 /// Keeps a response below 2 MiB.
 pub const MAX_TRADES_PER_REQUEST: usize = 256;
 

@@ -10,7 +10,7 @@ mod messages;
 use std::{collections::BTreeMap, path::PathBuf};
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::wire::{Envelope, Outbox};
+use vireo_protocol::wire::Envelope;
 use vireo_runtime::{Effects, LogCommand, Priority};
 
 pub use self::messages::*;
@@ -118,7 +118,8 @@ impl DropCopy {
         self.pending_trades.extend(trades.into_iter().map(|trade| (period, trade)));
     }
 
-    pub fn handle_request(&mut self, committee: &Committee, envelope: &Envelope, outbox: &mut Outbox) {
+    pub fn handle_request(&mut self, context: &mut Context, envelope: &Envelope) {
+        let (committee, outbox) = (&context.committee, &mut context.effects.outbox);
         if committee.find_peer(&envelope.peer).is_some()
             && let Ok(DropCopyRequest::Page(request)) = envelope.decode()
         {
@@ -133,7 +134,8 @@ impl DropCopy {
                 self.requests.insert(envelope.peer, request);
             }
             Ok(DropCopyRequest::Capability { reader }) => {
-                let capability = committee.sign_trades_capability(&reader);
+                let expiry_ms = context.disputes.get_ledger_time_ms() + CAPABILITY_LIFETIME_MS;
+                let capability = committee.sign_trades_capability(&reader, expiry_ms);
                 outbox.send(envelope.peer, &TermsResponse::Capability(capability));
             }
             _ => {}
