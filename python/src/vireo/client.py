@@ -77,13 +77,17 @@ class Client:
         self.url = url.rstrip("/")
         self.min_height = min_height
         self._headers = {"Authorization": f"Bearer {token}"}
-        self._ssl_context = ssl_context
+        has_tls = httpx.URL(self.url).scheme == "https"
+        # httpx and websockets have different default trust stores.
+        self._ssl_context = (ssl_context or ssl.create_default_context()) if has_tls else None
         self._retry_timeout_s = retry_timeout_s
         self._height_lock = threading.Lock()
         self._http = httpx.Client(
             base_url=self.url,
             headers=self._headers,
-            verify=ssl_context or True,
+            verify=self._ssl_context or True,
+            # Without TLS, a proxy from the environment could read the token.
+            trust_env=has_tls,
             timeout=_HTTP_TIMEOUT,
             limits=_HTTP_LIMITS,
         )
@@ -369,7 +373,14 @@ class Client:
         def send_once() -> Any:
             try:
                 response = self._http.request(method, path, json=body, params=parameters)
-            except (httpx.NetworkError, httpx.TimeoutException, httpx.RemoteProtocolError) as error:
+            except (
+                httpx.NetworkError,
+                httpx.TimeoutException,
+                httpx.RemoteProtocolError,
+                httpx.ProxyError,
+            ) as error:
+                if certificate_error := _find_certificate_error(error):
+                    raise certificate_error from None
                 raise ApiError(
                     "unavailable", f"cannot reach {self.url}: {error}", RECONNECT_DELAY_MS
                 ) from error
@@ -378,3 +389,9 @@ class Client:
             return response.json()
 
         return retry_operation(send_once, self._retry_timeout_s)
+
+
+def _find_certificate_error(error: BaseException | None) -> ssl.SSLCertVerificationError | None:
+    while error is not None and not isinstance(error, ssl.SSLCertVerificationError):
+        error = error.__cause__ or error.__context__
+    return error

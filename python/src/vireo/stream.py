@@ -83,7 +83,11 @@ class EventStream:
         url = self._url if self.cursor is None else f"{self._url}?{urlencode({'cursor': self.cursor})}"
         try:
             connection = connect(
-                url, additional_headers=self._headers, ssl=self._ssl_context, max_queue=_MAX_QUEUED_EVENTS
+                url,
+                additional_headers=self._headers,
+                ssl=self._ssl_context,
+                proxy=True if self._ssl_context else None,
+                max_queue=_MAX_QUEUED_EVENTS,
             )
             self._connection = self._resources.enter_context(connection)
             # The first message is a heartbeat, whose cursor is where a stream without one has started.
