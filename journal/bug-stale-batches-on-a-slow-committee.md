@@ -16,7 +16,6 @@ fresh. Scaling the lifetime by the slowdown would trade at prices up to 32 times
 
 **Result.** In three runs of the same fault before the limit by the slowdown, 15, 14 and 15 of 20 orders settled, after 35 to 40 s in the first. The others expired, and were not traced.
 
-**Open again under rules 2.** With the [bound on each attempt's wall time](bug-attempt-outlived-its-order-in-a-halt.md), 0 of 20 settled, with and without that limit. By reading, a gateway counts that
-bound from the latest header's timestamp, which was 7 s old on arrival, so little of it remains. The gateway needs an estimate of that delay, which was not built. This case has no test.
+The bound on each attempt's wall time then stopped trading again, which is [another bug](bug-wall-time-bound-on-a-slow-committee.md).
 
 **Test.** `discount_a_steady_certification_delay_but_not_a_halt`.

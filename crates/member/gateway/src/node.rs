@@ -7,7 +7,9 @@ use tokio::{sync::watch, task::JoinSet};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
-use vireo_runtime::{NodeConfig, NodeContext, read_secret_json, run_node_with_services};
+use vireo_runtime::{
+    NodeConfig, NodeContext, SystemClock, WallClock, read_secret_json, run_node_with_services,
+};
 use vireo_transport::{Endpoint, derive_anonymous_key};
 
 use crate::{
@@ -86,6 +88,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?
             .with_anonymous_key(anonymous_key)
+            .with_host_clock(|_| SystemClock.get_unix_time_ms())
             .with_presence(presence)
             .with_ledger_clock(ledger_clock.clone())
             .with_venue_lists(VenueLists::open(config.get_venues_file().expect("there is a members file"))?)

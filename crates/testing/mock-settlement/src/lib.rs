@@ -6,7 +6,12 @@
 mod chain;
 mod history;
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeSet, VecDeque},
+    rc::Rc,
+    sync::Arc,
+};
 
 use vireo_crypto::{Digest, PublicKey, SigningKey, hash};
 use vireo_ledger_access::{Grant, HoldingAttestor, ReadPolicy};
@@ -36,6 +41,10 @@ struct Chain {
     /// They follow the other submissions of a block, as on a real committee.
     instructions: Vec<Arc<VerifiedSubmission>>,
     is_halted: bool,
+    block_interval_ms: u64,
+    certification_delay_ms: u64,
+    /// The timestamp and the submissions of each block that is not yet executed.
+    proposals: VecDeque<(u64, Vec<Arc<VerifiedSubmission>>)>,
 }
 
 impl Chain {
@@ -59,8 +68,22 @@ impl Chain {
         SubmitStatus::Stored
     }
 
-    fn execute_block(&mut self, wall_time_ms: u64) {
-        let submissions = [&mut self.mempool, &mut self.instructions].map(std::mem::take).concat();
+    fn advance(&mut self, now_ms: u64) {
+        let block_time_ms = now_ms - now_ms % self.block_interval_ms;
+        if block_time_ms > self.proposals.back().map_or(self.ledger.get_header().wall_time_ms, |last| last.0)
+        {
+            let submissions = [&mut self.mempool, &mut self.instructions].map(std::mem::take).concat();
+            self.proposals.push_back((block_time_ms, submissions));
+        }
+        while let Some((time_ms, _)) = self.proposals.front()
+            && time_ms + self.certification_delay_ms <= now_ms
+            && let Some((wall_time_ms, submissions)) = self.proposals.pop_front()
+        {
+            self.execute_block(wall_time_ms, submissions);
+        }
+    }
+
+    fn execute_block(&mut self, wall_time_ms: u64, submissions: Vec<Arc<VerifiedSubmission>>) {
         let block_digest = hash("vireo/testing", &self.history.get_height());
         let certified_height = self.history.get_height();
         let input = BlockInput { block_digest, wall_time_ms, certified_height, submissions: &submissions };
@@ -91,6 +114,9 @@ impl MemoryCommittee {
             mempool: Vec::new(),
             instructions: Vec::new(),
             is_halted: false,
+            block_interval_ms: BLOCK_INTERVAL_MS,
+            certification_delay_ms: 0,
+            proposals: VecDeque::new(),
         };
         Self(Rc::new(RefCell::new(chain)))
     }
@@ -120,6 +146,12 @@ impl MemoryCommittee {
     /// Stops or resumes the creation of blocks, as the loss of a quorum would.
     pub fn set_halted(&self, is_halted: bool) {
         self.0.borrow_mut().is_halted = is_halted;
+    }
+
+    /// Proposes a block every `block_interval_ms`, and certifies each `certification_delay_ms` after its timestamp.
+    pub fn set_block_timing(&self, block_interval_ms: u64, certification_delay_ms: u64) {
+        let mut chain = self.0.borrow_mut();
+        (chain.block_interval_ms, chain.certification_delay_ms) = (block_interval_ms, certification_delay_ms);
     }
 
     /// Returns every event so far, in ledger order.
@@ -193,11 +225,10 @@ impl Core for MemoryNode {
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<()>) {
         let mut chain = self.committee.0.borrow_mut();
-        let block_time_ms = now_ms - now_ms % BLOCK_INTERVAL_MS;
-        if !chain.is_halted && block_time_ms > chain.ledger.get_header().wall_time_ms {
-            chain.execute_block(block_time_ms);
+        if !chain.is_halted {
+            chain.advance(now_ms);
         }
-        self.next_block_ms = block_time_ms + BLOCK_INTERVAL_MS;
+        self.next_block_ms = now_ms - now_ms % BLOCK_INTERVAL_MS + BLOCK_INTERVAL_MS;
         self.waiting_reads.retain(|(peer, request, due_ms)| {
             let result = match (&request.query, &self.signing_key) {
                 (Query::Holdings(query), Some(key)) => HoldingAttestor::default()

@@ -127,6 +127,12 @@ impl GatewayCore {
         Ok(self)
     }
 
+    /// `get_unix_time_ms` returns the host's time, given the current `now_ms`. Without it, attempts expire on a slow committee.
+    pub fn with_host_clock(mut self, get_unix_time_ms: fn(u64) -> u64) -> Self {
+        self.orders.set_host_clock(get_unix_time_ms);
+        self
+    }
+
     pub(crate) fn with_presence(mut self, presence: Presence) -> Self {
         self.dealers.presence = Some(presence);
         self

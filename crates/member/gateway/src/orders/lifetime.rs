@@ -31,6 +31,10 @@ const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 /// The deadline of an order that was accepted while no block arrived. The ledger was then either halted or running
 /// out of the gateway's reach, and only a later block tells which.
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
+/// The number of recent intervals between blocks that show whether the committee is slow.
+const BLOCK_INTERVAL_COUNT: usize = 4;
+/// Bounds a header's age at its arrival, as a multiple of the time by which ledger time falls behind in one block.
+const MAX_DELAY_FACTOR: u64 = 8;
 
 pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
     market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
@@ -167,6 +171,10 @@ impl Orders {
         }
     }
 
+    pub fn set_host_clock(&mut self, host_clock: HostClock) {
+        self.wall_clock.host_clock = Some(host_clock);
+    }
+
     /// Applies a [`LogRecord::DeadlineSet`].
     pub fn restore_deadline(&mut self, nullifier: Nullifier, deadline_ms: u64) {
         self.orders.entry(nullifier).and_modify(|order| order.stored.lifetime.deadline_ms = deadline_ms);
@@ -184,21 +192,76 @@ impl Orders {
     }
 }
 
+/// Returns the host's Unix time in milliseconds, given the core's current `now_ms`.
+type HostClock = fn(u64) -> u64;
+
 /// A lower bound on Unix time, from the certified headers.
 #[derive(Default)]
 pub(super) struct WallClock {
-    /// The wall time of the latest header, and the local time of its arrival.
-    sample: (u64, u64),
+    /// The latest header, and the local time of its arrival.
+    sample: (Header, u64),
+    /// By how much each recent interval between two blocks exceeded its step of ledger time.
+    excess_intervals_ms: [u64; BLOCK_INTERVAL_COUNT],
+    host_clock: Option<HostClock>,
 }
 
 impl WallClock {
     pub fn record_header(&mut self, now_ms: u64, header: &Header) {
-        if header.wall_time_ms != self.sample.0 {
-            self.sample = (header.wall_time_ms, now_ms);
+        let previous = self.sample.0;
+        if header.wall_time_ms != previous.wall_time_ms {
+            let excess_ms = (header.wall_time_ms.saturating_sub(previous.wall_time_ms))
+                .saturating_sub(header.ledger_time_ms.saturating_sub(previous.ledger_time_ms));
+            self.excess_intervals_ms.rotate_right(1);
+            self.excess_intervals_ms[0] = if previous.height == 0 {
+                0
+            } else {
+                excess_ms / header.height.saturating_sub(previous.height).max(1)
+            };
+            self.sample = (*header, now_ms);
         }
     }
 
     pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
-        self.sample.0 + (now_ms - self.sample.1)
+        self.sample.0.wall_time_ms + (now_ms - self.sample.1)
+    }
+
+    /// Returns how far [`Self::estimate_time_ms`] lags because a slow committee certifies each header long after its timestamp.
+    ///
+    /// The host's clock counts only as far as two recent intervals between blocks explain it, so a clock that is ahead has
+    /// no effect on a committee at its normal rate, even after a halt.
+    pub fn estimate_delay_ms(&self, now_ms: u64) -> u64 {
+        let mut intervals_ms = self.excess_intervals_ms;
+        intervals_ms.sort_unstable();
+        let host_time_ms = self.host_clock.map_or(0, |get_unix_time_ms| get_unix_time_ms(now_ms));
+        (host_time_ms.saturating_sub(self.estimate_time_ms(now_ms)))
+            .min(MAX_DELAY_FACTOR * intervals_ms[BLOCK_INTERVAL_COUNT - 2])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_the_host_clock_only_as_far_as_slow_blocks_explain_it() {
+        for (intervals_ms, expected_delay_ms) in [
+            (&[500, 500, 500, 500][..], 0),
+            (&[60_000], 0),
+            (&[500, 500, 500, 60_000], 0),
+            (&[1_100, 1_100, 1_100, 1_100], 800),
+            (&[500, 500, 3_500, 3_500], 7_000),
+            (&[3_500, 3_500, 500, 500, 500], 0),
+        ] {
+            let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 7_000), ..WallClock::default() };
+            let mut header = Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() };
+            clock.record_header(header.wall_time_ms, &header);
+            for &interval_ms in intervals_ms {
+                header.height += 1;
+                header.wall_time_ms += interval_ms;
+                header.ledger_time_ms += u64::min(interval_ms, 1_000);
+                clock.record_header(header.wall_time_ms, &header);
+            }
+            assert_eq!(clock.estimate_delay_ms(header.wall_time_ms), expected_delay_ms, "{intervals_ms:?}");
+        }
     }
 }

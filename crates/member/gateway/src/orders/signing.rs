@@ -69,15 +69,22 @@ impl Orders {
         let (market, configuration) = (&context.market, &context.configuration);
         let is_bound_required = market.requires_date_bound(configuration, instruments.clone());
         let date_bound = is_bound_required.then(|| context.find_date_bound()).flatten();
-        if (is_bound_required && date_bound.is_none())
+        // The bound below ends `delay_ms` before the order does, and a slow committee needs about half of that for its next
+        // block. A later attempt would only hold a credit that another order can use.
+        let delay_ms = self.wall_clock.estimate_delay_ms(context.now_ms);
+        let is_too_late = configuration.get_rules().allows_date_bounds()
+            && open.bounds.stop_ms < context.now_ms + market.quote_timeout_ms + delay_ms * 3 / 2;
+        if is_too_late
+            || (is_bound_required && date_bound.is_none())
             || market.may_outlast_adoption(configuration, context.ledger.get_header(), instruments, expiry_ms)
         {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
         }
         // A halt stops ledger time, and must not prolong the attempt.
         let date_bound = configuration.get_rules().allows_date_bounds().then(|| {
-            let duration_ms =
-                (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS).min(open.bounds.stop_ms - context.now_ms);
+            // The order's own end omits the delay, so that it never depends on the host's clock.
+            let duration_ms = (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS + delay_ms)
+                .min(open.bounds.stop_ms - context.now_ms);
             let max_wall_time_ms = self.wall_clock.estimate_time_ms(context.now_ms) + duration_ms;
             date_bound.map_or(DateBound { max_change_count: u32::MAX, max_wall_time_ms }, |bound| DateBound {
                 max_wall_time_ms: bound.max_wall_time_ms.min(max_wall_time_ms),

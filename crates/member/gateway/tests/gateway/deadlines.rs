@@ -1,8 +1,8 @@
 //! Orders end: at their deadlines, on cancellation and under the kill switch, whatever disk the gateway returns with.
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, wire::Envelope};
-use vireo_prover::testing::derive_test_key;
+use vireo_protocol::{Event, Mode, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::fixture::*;
 
@@ -256,4 +256,58 @@ fn report_no_failure_of_a_settled_order_that_is_cancelled_while_the_gateway_catc
     fixture.run_for(5_000);
     let statuses = fixture.list_order_statuses("a");
     assert!(statuses.iter().all(|status| !matches!(status.state, OrderState::Failed { .. })), "{statuses:?}");
+}
+
+/// Returns a network with the block timing of settlement nodes whose syncs take 700 ms.
+fn create_fixture_with_slow_committee() -> Fixture {
+    let mut fixture = Fixture::with_instruction_nodes(7).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 16]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 16]);
+    fixture.run_for(3_000);
+    fixture.committee.set_block_timing(3_500, 10_000);
+    fixture.run_for(40_000);
+    fixture
+}
+
+#[test]
+fn trade_on_a_committee_that_certifies_each_block_long_after_its_timestamp() {
+    let mut fixture = create_fixture_with_slow_committee();
+    for order_id in ["a", "b", "c"] {
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement(order_id, DEALERS[1]);
+        fixture.run_for(1_200);
+    }
+}
+
+#[test]
+fn keep_trading_on_a_slow_committee_while_orders_wait_for_credits() {
+    let mut fixture = create_fixture_with_slow_committee();
+    let mut trade_counts = Vec::new();
+    for index in 0..60 {
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 100, Mode::Proven));
+        fixture.run_for(1_500);
+        trade_counts.extend((index % 20 == 19).then(|| fixture.count_trades()));
+    }
+
+    assert!(trade_counts.is_sorted_by(|earlier, later| earlier < later), "trade_counts {trade_counts:?}");
+}
+
+#[test]
+fn trade_no_cancelled_attempt_after_a_halt_of_a_slow_committee() {
+    let mut fixture = create_fixture_with_slow_committee();
+    fixture.committee.set_halted(true);
+    let order = create_long_order("a");
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(1_000);
+    fixture.cancel_order("a").unwrap();
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+
+    // The next block follows the attempt by just over the quote timeout plus 9 s.
+    fixture.run_for(fixture.network.market.quote_timeout_ms + 8_200);
+    fixture.committee.set_block_timing(100, 0);
+    fixture.committee.set_halted(false);
+    fixture.run_for(3_000);
+
+    assert_eq!(fixture.count_trades(), 0);
+    assert_eq!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })), 1);
 }

@@ -201,7 +201,9 @@ impl Fixture {
                     (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
                 let node = startup
                     .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
-                let mut core = GatewayCore::new(node, market.clone(), file.clone()).unwrap();
+                let mut core = GatewayCore::new(node, market.clone(), file.clone())
+                    .unwrap()
+                    .with_host_clock(|now_ms| now_ms);
                 if let Some(directory) = archive_directory.get().filter(|_| member == CLIENT) {
                     core = core.with_auction_archive(directory.path(), None).unwrap();
                 }
