@@ -61,6 +61,10 @@ impl Orders {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
         let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored);
+        // The dealers with attempts left may have been suspended since the previous attempt.
+        if dealers.is_empty() {
+            return self.fail_or_retry_with_all_dealers(context, nullifier, Failure::NoTrade);
+        }
         if open.history.expired_dealer.take().is_some_and(|dealer| dealers.contains(&dealer)) {
             expiry_ms =
                 expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);

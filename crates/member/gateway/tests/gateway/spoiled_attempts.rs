@@ -9,6 +9,7 @@ mod withheld_batches;
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::{Call, EventKind, Failure, NewOrder};
+use vireo_market::MarketChange;
 use vireo_protocol::{
     Mode,
     rpc::{LedgerRequest, LedgerResponse, SubmitStatus},
@@ -16,7 +17,7 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::BOND_ID;
 
-use crate::fixture::*;
+use crate::{changes::change_market, fixture::*};
 
 /// Returns a fixture whose best dealer has traded once, and spends a missing note in its next `invalid_quote_count` quotes.
 fn create_fixture(invalid_quote_count: usize) -> Fixture {
@@ -49,6 +50,25 @@ fn ask_a_left_out_dealer_once_more_if_no_other_dealer_fills_the_order() {
         order.lines[0].limit_price = Some(fixture.get_bond().parse_price("99.6").unwrap());
 
         fixture.submit_order(&order).unwrap();
+
+        if invalid_quote_count == 2 {
+            fixture.wait_for_settlement("a", DEALERS[1]);
+        } else {
+            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 3));
+        }
+    }
+}
+
+#[test]
+fn ask_a_left_out_dealer_once_more_if_the_other_dealer_is_suspended() {
+    for invalid_quote_count in [2, 9] {
+        let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+        spoil_quotes(&mut fixture, invalid_quote_count);
+        fixture.prices.remove(DEALERS[0]);
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.run_until(|fixture| fixture.count_refusals() == 2);
+
+        change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[0])));
 
         if invalid_quote_count == 2 {
             fixture.wait_for_settlement("a", DEALERS[1]);
