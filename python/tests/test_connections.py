@@ -10,7 +10,7 @@ import pytest
 import trustme
 from websockets.sync.server import serve
 
-from vireo import ApiError, Client
+from vireo import Client
 
 
 @contextmanager
