@@ -6,7 +6,8 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     fs,
-    path::PathBuf,
+    io::Write,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -87,6 +88,10 @@ impl Registers {
         self.0.get(owner)?.get(&index)
     }
 
+    fn get_version(&self, owner: &PublicKey, index: u16) -> u64 {
+        self.get_value(owner, index).map_or(0, |value| value.version)
+    }
+
     fn find_newer_value<'a>(
         &self,
         owner: &PublicKey,
@@ -95,7 +100,7 @@ impl Registers {
         let RegisterRequest::Put(value) = request else { return None };
         (value.index < REGISTER_COUNT
             && value.ciphertext.len() <= get_max_register_bytes(value.index)
-            && value.version > self.get_value(owner, value.index).map_or(0, |stored| stored.version))
+            && value.version > self.get_version(owner, value.index))
         .then_some(value)
     }
 
@@ -119,7 +124,7 @@ impl Registers {
     }
 }
 
-/// [`Registers`] in one file each.
+/// [`Registers`] in two files each. A write replaces the file without the latest value, so a torn one loses nothing.
 pub struct RegisterStore {
     directory: PathBuf,
     listed_keys: HashSet<PublicKey>,
@@ -129,6 +134,8 @@ pub struct RegisterStore {
 #[derive(Default)]
 struct StoreState {
     registers: Registers,
+    /// By owner and index, which of the register's two files the next write replaces.
+    free_slots: HashMap<(PublicKey, u16), u8>,
     /// The owners whose files are being written.
     writers: HashSet<PublicKey>,
     unlisted_bytes: usize,
@@ -138,8 +145,25 @@ fn count_file_bytes(value: &RegisterValue) -> usize {
     value.ciphertext.len().max(MIN_FILE_BYTES)
 }
 
-fn format_file_name(owner: &PublicKey, value: &RegisterValue) -> String {
-    format!("{owner}-{}", value.index)
+fn format_file_name(owner: &PublicKey, value: &RegisterValue, slot: u8) -> String {
+    format!("{owner}-{}-{slot}", value.index)
+}
+
+/// Overwrites a file of equal size in place, so that a gateway's periodic write changes no metadata that needs a sync.
+fn overwrite_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    match fs::File::options().write(true).open(path) {
+        Ok(mut file) if file.metadata().is_ok_and(|metadata| metadata.len() == content.len() as u64) => {
+            file.write_all(content).and_then(|()| file.sync_data()).map_err(FileError::from_io(path))
+        }
+        _ => write_private_file(path, content),
+    }
+}
+
+impl StoreState {
+    fn insert_value(&mut self, owner: PublicKey, value: RegisterValue, slot: u8) {
+        self.free_slots.insert((owner, value.index), 1 - slot);
+        self.registers.insert_value(owner, value);
+    }
 }
 
 impl RegisterStore {
@@ -149,20 +173,36 @@ impl RegisterStore {
         create_private_directory(&directory).map_err(FileError::from_io(&directory))?;
         for entry in fs::read_dir(&directory).map_err(FileError::from_io(&directory))? {
             let path = entry.map_err(FileError::from_io(&directory))?.path();
+            // A crash may have preceded its sync.
+            fs::File::open(&path).and_then(|file| file.sync_data()).map_err(FileError::from_io(&path))?;
             let content = read_bytes(&path)?;
             let body = (content.split_last_chunk())
                 .filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
-            match body.and_then(|(body, _)| borsh::from_slice::<(u32, PublicKey, _)>(body).ok()) {
-                Some((FILE_VERSION, owner, value)) if path.ends_with(format_file_name(&owner, &value)) => {
-                    if !listed_keys.contains(&owner) {
-                        state.unlisted_bytes += count_file_bytes(&value);
+            match body.and_then(|(body, _)| borsh::from_slice(body).ok()) {
+                Some((FILE_VERSION, owner, slot @ (0 | 1), value))
+                    if path.ends_with(format_file_name(&owner, &value, slot)) =>
+                {
+                    if value.version > state.registers.get_version(&owner, value.index) {
+                        state.insert_value(owner, value, slot)
                     }
-                    state.registers.insert_value(owner, value)
                 }
                 _ => tracing::warn!(path = %path.display(), "ignoring a file that holds no register"),
             }
         }
+        let unlisted_registers = state.registers.0.iter().filter(|(owner, _)| !listed_keys.contains(owner));
+        state.unlisted_bytes =
+            unlisted_registers.flat_map(|(_, values)| values.values()).map(count_file_bytes).sum();
         Ok(Arc::new(Self { directory, listed_keys, state: state.into() }))
+    }
+
+    /// No other write of `owner` may be in progress.
+    fn save_value(&self, owner: PublicKey, value: RegisterValue) -> Result<(), FileError> {
+        let slot = self.state.lock().free_slots.get(&(owner, value.index)).copied().unwrap_or(0);
+        let mut content = encode(&(FILE_VERSION, owner, slot, &value)).to_vec();
+        content.extend(crc32fast::hash(&content).to_le_bytes());
+        overwrite_file(&self.directory.join(format_file_name(&owner, &value, slot)), &content)?;
+        self.state.lock().insert_value(owner, value, slot);
+        Ok(())
     }
 
     /// Answers once any new value is on the disk. A value that arrives during its owner's previous write is dropped.
@@ -186,21 +226,44 @@ impl RegisterStore {
         state.unlisted_bytes = unlisted_bytes;
         let (store, endpoint) = (self.clone(), endpoint.clone());
         tokio::task::spawn_blocking(move || {
-            let mut content = encode(&(FILE_VERSION, owner, &value)).to_vec();
-            content.extend(crc32fast::hash(&content).to_le_bytes());
-            let result = write_private_file(store.directory.join(format_file_name(&owner, &value)), &content);
+            let result = store.save_value(owner, value);
             let state = &mut *store.state.lock();
             state.writers.remove(&owner);
             if let Err(error) = result {
                 state.unlisted_bytes = state.unlisted_bytes + old_bytes - new_bytes;
                 return tracing::error!(%error, "cannot save a gateway's register");
             }
-            state.registers.insert_value(owner, value);
             state
                 .registers
                 .create_response(owner, &request)
                 .into_iter()
                 .for_each(|response| endpoint.send(response));
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_the_latest_whole_value_across_restarts_and_torn_writes() {
+        let (directory, owner) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let open_store = || RegisterStore::open(directory.path().into(), HashSet::new()).unwrap();
+        let read_version = || open_store().state.lock().registers.get_version(&owner, 1);
+        for version in 1..6 {
+            let value = RegisterValue { index: 1, version, ciphertext: vec![0; 100] };
+            let store = open_store();
+            store.save_value(owner, value.clone()).unwrap();
+            let slot = 1 - store.state.lock().free_slots[&(owner, 1)];
+            let path = directory.path().join(format_file_name(&owner, &value, slot));
+            fs::File::options().write(true).open(path).unwrap().write_all(&[7; 64]).unwrap();
+            assert_eq!(read_version(), version - 1);
+
+            open_store().save_value(owner, value).unwrap();
+
+            assert_eq!(read_version(), version);
+            assert_eq!(open_store().state.lock().unlisted_bytes, MIN_FILE_BYTES);
+        }
     }
 }

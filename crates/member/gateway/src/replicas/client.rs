@@ -13,7 +13,9 @@ use vireo_protocol::{
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     wire::Outbox,
 };
-use vireo_runtime::{REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue};
+use vireo_runtime::{
+    REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue, get_max_register_bytes,
+};
 
 use super::CONTROLS_INDEX;
 
@@ -23,7 +25,7 @@ const MAX_RETRY_DELAY_MS: u64 = 1_000;
 const MIN_BYTES_PER_MS: usize = 64;
 /// Finds the values that a node has lost without a disconnection.
 const LIST_INTERVAL_MS: u64 = 30_000;
-/// A ciphertext has this size, or a larger power of two.
+/// The ciphertext of the controls has this size, or a larger power of two. That of a page fills its register.
 const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
 pub(super) const TAG_BYTES: usize = 16;
 /// A version has an epoch, a random byte and a count of writes.
@@ -31,11 +33,17 @@ const EPOCH_SHIFT: u32 = 28;
 /// An epoch is at least the ledger time in this unit, so it also follows one whose first write reached no quorum.
 const EPOCH_UNIT_MS: u64 = 16;
 
+fn get_min_ciphertext_bytes(index: u16) -> usize {
+    if index == CONTROLS_INDEX { MIN_CIPHERTEXT_BYTES } else { get_max_register_bytes(index) }
+}
+
 #[derive(Default)]
 struct NodeState {
     key: Option<PublicKey>,
     /// By index. `None` until the node has listed them.
     versions: Option<Vec<u64>>,
+    /// That of the latest write that the node has confirmed.
+    stored_index: Option<u16>,
     list_count: u64,
     next_list_ms: u64,
     due_ms: u64,
@@ -110,7 +118,8 @@ impl RegisterClient {
 
     pub(super) fn write_value(&mut self, index: u16, version: u64, content: &impl BorshSerialize) {
         let mut plaintext = borsh::to_vec(content).expect("encoding into memory cannot fail");
-        let ciphertext_bytes = (plaintext.len() + TAG_BYTES).next_power_of_two().max(MIN_CIPHERTEXT_BYTES);
+        let ciphertext_bytes =
+            (plaintext.len() + TAG_BYTES).next_power_of_two().max(get_min_ciphertext_bytes(index));
         plaintext.resize(ciphertext_bytes - TAG_BYTES, 0);
         let ciphertext = (self.create_cipher(index, version).encrypt(&Nonce::default(), &plaintext[..]))
             .expect("the plaintext is within the cipher's limit");
@@ -144,11 +153,13 @@ impl RegisterClient {
                     node.versions = Some((0..REGISTER_COUNT).map(get_version).collect());
                     (node.list_count, node.next_list_ms) = (node.list_count + 1, now_ms + LIST_INTERVAL_MS);
                     (node.due_ms, node.retry_delay_ms) = (0, 0);
+                    // The node may lack a value that only other nodes have.
+                    self.wake_idle_nodes();
                 }
                 return;
             }
             RegisterResponse::Value(value) => (value.index, if is_authentic { value.version } else { 0 }),
-            RegisterResponse::Stored { index, version } => (*index, *version),
+            RegisterResponse::Stored { index, version } => (*node.stored_index.insert(*index), *version),
         };
         let Some(known_version) = node.versions.as_mut().and_then(|known| known.get_mut(usize::from(index)))
         else {
@@ -179,7 +190,7 @@ impl RegisterClient {
             let Some(request) = request else { continue };
             let byte_count = match &request {
                 RegisterRequest::List { .. } => 0,
-                RegisterRequest::Get { .. } => MIN_CIPHERTEXT_BYTES,
+                RegisterRequest::Get { index } => get_min_ciphertext_bytes(*index),
                 RegisterRequest::Put(value) => value.ciphertext.len(),
             };
             node.retry_delay_ms = (2 * node.retry_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
@@ -204,7 +215,10 @@ impl RegisterClient {
         }
         let missing_values =
             self.values.values().filter(|value| value.version > versions[usize::from(value.index)]);
-        if let Some(value) = missing_values.max_by_key(|value| value.version) {
+        // A slow node always lacks the latest page, which must not starve the other registers.
+        if let Some(value) = missing_values.max_by_key(|value| {
+            (value.index == CONTROLS_INDEX, Some(value.index) != node.stored_index, value.version)
+        }) {
             return Some(RegisterRequest::Put(value.clone()));
         }
         let is_missing_elsewhere = |&index: &usize| {
@@ -237,9 +251,13 @@ impl RegisterClient {
         if is_newer {
             *version = value.version;
             self.values.insert(value.index, value);
-            self.nodes.iter_mut().filter(|node| !node.is_waiting).for_each(|node| node.due_ms = 0);
+            self.wake_idle_nodes();
         }
         is_newer
+    }
+
+    fn wake_idle_nodes(&mut self) {
+        self.nodes.iter_mut().filter(|node| !node.is_waiting).for_each(|node| node.due_ms = 0);
     }
 
     fn create_cipher(&self, index: u16, version: u64) -> Aes256GcmSiv {

@@ -2,6 +2,9 @@
 //!
 //! One page is written at a time, and each process first writes the latest page again. So a write that reached only a
 //! few nodes is either completed or replaced before the gateway answers anything.
+//!
+//! The latest page is written at a fixed interval and size, whether or not it has changed. A settlement node therefore
+//! sees only when a page has filled.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,8 +19,8 @@ use crate::{
     finished::Fingerprint,
 };
 
-/// The least time between the starts of two writes, unless the second one fills its page.
-const MIN_WRITE_INTERVAL_MS: u64 = 200;
+/// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
+const WRITE_INTERVAL_MS: u64 = 1_000;
 /// A page is full once less than this remains, which is more than the largest failure.
 const PAGE_RESERVE_BYTES: usize = 256;
 
@@ -66,7 +69,7 @@ pub(crate) struct FailureReplicas {
 
 impl FailureReplicas {
     pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
-        (self.is_restored && !self.is_writing && !self.queue.is_empty()).then_some(self.next_write_ms)
+        (self.is_restored && !self.is_writing).then_some(self.next_write_ms)
     }
 }
 
@@ -96,6 +99,10 @@ impl Context {
         {
             (replicas.is_writing, replicas.is_restored) = (false, true);
             replicas.applied_version = replicas.version;
+            replicas.next_write_ms = match replicas.page.count_free_bytes() {
+                0 => self.now_ms,
+                _ => (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS),
+            };
             for failure in std::mem::take(&mut replicas.written_failures) {
                 apply_failure(self, failure);
             }
@@ -135,8 +142,7 @@ impl Context {
     }
 
     fn fill_page(&mut self) {
-        let FailureReplicas { page, queue, written_failures, next_write_ms, .. } =
-            &mut self.replicas.failures;
+        let FailureReplicas { page, queue, written_failures, .. } = &mut self.replicas.failures;
         if page.count_free_bytes() == 0 {
             *page = Page { number: page.number + 1, failures: Vec::new() };
         }
@@ -146,7 +152,6 @@ impl Context {
             page.failures.push(failure.clone());
             written_failures.push(failure);
         }
-        *next_write_ms = self.now_ms + if free_bytes > 0 { MIN_WRITE_INTERVAL_MS } else { 0 };
     }
 
     fn write_page(&mut self, version: u64) {

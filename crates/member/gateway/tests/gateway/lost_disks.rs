@@ -139,8 +139,8 @@ fn keep_a_failure_that_is_older_than_the_index_of_finished_orders() {
     assert_eq!(fixture.submit_order(&other_order).unwrap_err().code, ErrorCode::Conflict);
 }
 
-#[test]
-fn restore_many_pages_of_failures_after_every_settlement_node_has_lost_them_in_turn() {
+/// The first nodes lose their registers `delay_ms` after the gateway's restart.
+fn check_copying_of_pages(delay_ms: u64) {
     const ORDER_COUNT: usize = 500;
     let (mut fixture, gateway) = (Fixture::new(8), get_gateway(CLIENT));
     let list_failures = |fixture: &mut Fixture| {
@@ -163,6 +163,7 @@ fn restore_many_pages_of_failures_after_every_settlement_node_has_lost_them_in_t
 
     // The restarted gateway holds only the latest page, so it copies the others from node to node.
     fixture.simulation.restart_node(gateway);
+    fixture.run_for(delay_ms);
     for nodes in
         fixture.network.configuration.settlement_nodes.chunks(4).map(<[_]>::to_vec).collect::<Vec<_>>()
     {
@@ -173,6 +174,16 @@ fn restore_many_pages_of_failures_after_every_settlement_node_has_lost_them_in_t
     fixture.simulation.restart_node(gateway);
 
     assert_eq!(list_failures(&mut fixture), expected);
+}
+
+#[test]
+fn restore_many_pages_of_failures_after_every_settlement_node_has_lost_them_in_turn() {
+    check_copying_of_pages(0);
+}
+
+#[test]
+fn copy_old_pages_at_once_to_a_node_that_loses_them_after_the_gateway_has_started() {
+    check_copying_of_pages(2_000);
 }
 
 #[test]

@@ -100,9 +100,7 @@ fn hide_unfilled_orders_from_a_settlement_node_outside_the_registers() {
     check_settlement_views(true, true);
 }
 
-/// The write of a final failure's encrypted copy shows that an order of its gateway has failed.
 #[test]
-#[should_panic(expected = "to settlement-0, Register of")]
 fn hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node() {
     check_settlement_views(true, false);
 }
