@@ -48,9 +48,12 @@ pub(crate) enum SyncAction {
     ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
     ConfirmAttempt(AttemptId),
-    /// The order digest and the dealer of a request that has missed its auction.
+    /// The order digest and the dealer of a request that was declined or has missed its auction.
     ConfirmClosure(Digest, AccountIndex),
+    EmitEvent(AccountIndex, EventKind),
     SendControls,
+    /// The log reflects the page of failures with this version.
+    ConfirmPage(u64),
 }
 
 pub(crate) enum Completed {

@@ -42,7 +42,7 @@ use vireo_wallet::{GroupId, LeaseId};
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{CoverPrice, EventKind, OrderAlias, QuoteState},
-    context::{Caller, Context},
+    context::{Caller, Context, SyncAction},
 };
 
 /// One hosted dealer's part in one request.
@@ -83,7 +83,9 @@ struct Answer {
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.
     may_have_earlier_quote: bool,
-    /// Whether the log has synced that the request has missed its auction.
+    /// Whether the dealer is not asked, since a lost part of the log may hold its final answer.
+    is_withheld: bool,
+    /// Whether the log has synced that the request was declined or has missed its auction.
     is_closure_synced: bool,
     /// The price request whose price the attempt accepts. The dealer knows only that id.
     price_request_id: Option<Digest>,
@@ -161,6 +163,11 @@ impl Answer {
         self.may_have_earlier_quote && matches!(self.state, Some(QuoteState::Declined(_)))
     }
 
+    /// Returns whether a crash could undo `state`, by showing the request to the dealer again.
+    fn requires_sync(&self, state: QuoteState) -> bool {
+        matches!(state, QuoteState::Late | QuoteState::Declined(_)) && !self.is_closure_synced
+    }
+
     fn send_response(&self, context: &mut Context, order_digest: Digest, peers: &[PublicKey]) {
         let Some(response) = &self.response else { return };
         for &peer in peers {
@@ -214,7 +221,7 @@ impl Dealers {
     ) {
         let Some(answer) = self.find_answer(digest, dealer) else { return };
         answer.state = Some(state);
-        if answer.is_decline_provisional() {
+        if answer.is_decline_provisional() || answer.is_withheld {
             return;
         }
         if let Some(request_id) = answer.price_request_id {
@@ -222,15 +229,17 @@ impl Dealers {
                 self.prices.finish_price(context, request_id, state);
             }
         } else if !answer.has_traded {
-            let order_alias = answer.order_alias;
+            let (order_alias, requires_sync) = (answer.order_alias, answer.requires_sync(state));
             let cover_prices = (self.requests[digest].request.terms.lines.iter().zip(prices))
                 .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
                 .collect();
-            context.emit_event(
-                dealer,
-                EventKind::Quote { request_id: *digest, order_alias, state, cover_prices },
-                None,
-            );
+            let event = EventKind::Quote { request_id: *digest, order_alias, state, cover_prices };
+            if requires_sync && context.is_request_unquoted(self.get_order_expiry_ms(digest), *digest, dealer)
+            {
+                context.log.run_after_sync(SyncAction::EmitEvent(dealer, event));
+            } else {
+                context.emit_event(dealer, event, None);
+            }
         }
     }
 

@@ -178,7 +178,7 @@ impl Dealers {
         }
     }
 
-    /// Logs that the request has missed its auction without a quote, so that no restart shows it to the dealer again.
+    /// Logs that the request has ended without a quote, so that no restart shows it to the dealer again.
     pub(super) fn log_closure(&self, context: &mut Context, digest: Digest, dealer: AccountIndex) {
         context.log_unquoted_request(self.get_order_expiry_ms(&digest), digest, dealer);
         context.log.run_after_sync(SyncAction::ConfirmClosure(digest, dealer));
@@ -314,6 +314,9 @@ impl Dealers {
             }
         });
         context.answers.remove_expired_requests(ledger_time_ms);
+        if !self.is_recovering(context.now_ms) {
+            context.replicas.failures.is_log_outdated = false;
+        }
         if has_just_caught_up {
             // The log may lack the latest quotes, but a correct client signed their orders before this start.
             let start_ms = context.estimate_ledger_time_ms().saturating_sub(context.now_ms);

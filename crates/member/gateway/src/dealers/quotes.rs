@@ -96,7 +96,7 @@ impl Dealers {
                 });
         }
         // A quote from before this gateway started has traded, so no state of a second answer would be true.
-        if answer.has_traded {
+        if answer.has_traded || answer.is_withheld {
             return Err(create_closed_error(&digest));
         }
         let order_alias = answer.order_alias;
@@ -277,11 +277,12 @@ impl Dealers {
                 let state =
                     if answer.is_decline_provisional() { QuoteState::Waiting } else { answer.state? };
                 answer.is_wait_reported |= state == QuoteState::Waiting;
-                Some((state, answer.is_closure_synced))
+                Some((state, answer.requires_sync(state)))
             });
-            let (state, is_closure_synced) = state.unwrap_or((QuoteState::Expired, true));
-            if state == QuoteState::Late && !is_closure_synced {
-                context.log.run_after_sync(SyncAction::Reply(caller, Reply::Quote(state)));
+            let (state, requires_sync) = state.unwrap_or((QuoteState::Expired, false));
+            if requires_sync {
+                // A sequential program gives its next answer only after this reply.
+                context.log.run_after_urgent_sync(SyncAction::Reply(caller, Reply::Quote(state)));
             } else {
                 context.send_reply(caller, Ok(Reply::Quote(state)));
             }
@@ -443,7 +444,7 @@ impl Dealers {
         reason: DeclineReason,
     ) {
         if self.find_answer(digest, dealer).is_some() {
-            context.log_unquoted_request(self.get_order_expiry_ms(digest), *digest, dealer);
+            self.log_closure(context, *digest, dealer);
         }
         let response = create_decline(&context.accounts[dealer].keys, digest);
         self.publish_response(context, digest, dealer, response);

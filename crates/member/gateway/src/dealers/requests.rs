@@ -290,6 +290,7 @@ impl Dealers {
                 is_matched: false,
                 is_withdrawn: false,
                 may_have_earlier_quote,
+                is_withheld: false,
                 is_closure_synced: false,
                 price_request_id: None,
             });
@@ -301,6 +302,9 @@ impl Dealers {
             }
             if self.quote_accepted_price(context, digest, dealer) {
                 return;
+            }
+            if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
+                return self.withhold_request(context, digest, dealer);
             }
             self.schedule_timeout(context, digest, dealer);
             let open = &self.requests[&digest];

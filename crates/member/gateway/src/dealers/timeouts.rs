@@ -52,6 +52,12 @@ impl Dealers {
         }
     }
 
+    /// Times the request out at once, without an event.
+    pub(super) fn withhold_request(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
+        self.find_answer(&digest, dealer).expect("the request is open").is_withheld = true;
+        self.answer_timers.deferred_timers.insert((context.now_ms, digest, dealer));
+    }
+
     /// Starts the timer of each request that its program has just received, and of all once the recovery has ended.
     pub fn start_delivered_timers(&mut self, context: &Context) {
         let is_recovering = self.is_recovering(context.now_ms);

@@ -271,7 +271,9 @@ impl GatewayCore {
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
                 SyncAction::ConfirmClosure(digest, dealer) => dealers.confirm_closure(&digest, dealer),
+                SyncAction::EmitEvent(account, kind) => context.emit_event(account, kind, None),
                 SyncAction::SendControls => context.send_controls(),
+                SyncAction::ConfirmPage(version) => context.replicas.failures.confirm_page(version),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),

@@ -15,7 +15,7 @@ use vireo_runtime::{REGISTER_COUNT, get_max_register_bytes};
 use super::{CONTROLS_INDEX, client::TAG_BYTES};
 use crate::{
     api::FailedOrder,
-    context::{Context, count_bytes},
+    context::{Context, SyncAction, count_bytes},
     finished::Fingerprint,
 };
 
@@ -34,6 +34,8 @@ pub(crate) struct FinalFailure {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Page {
     number: u64,
+    /// The highest version of a page that a gateway's log was known to have synced before this write.
+    synced_version: u64,
     failures: Vec<FinalFailure>,
 }
 
@@ -55,6 +57,10 @@ pub(crate) struct FailureReplicas {
     version: u64,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
+    /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
+    pub is_log_outdated: bool,
+    /// The [`Page::synced_version`] of the next write.
+    synced_version: u64,
     /// Whether this process has completed a write.
     pub(super) is_restored: bool,
     is_writing: bool,
@@ -68,6 +74,11 @@ pub(crate) struct FailureReplicas {
 }
 
 impl FailureReplicas {
+    /// Applies a [`SyncAction::ConfirmPage`].
+    pub fn confirm_page(&mut self, version: u64) {
+        self.synced_version = self.synced_version.max(version);
+    }
+
     pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
         (self.is_restored && !self.is_writing).then_some(self.next_write_ms)
     }
@@ -107,6 +118,7 @@ impl Context {
                 apply_failure(self, failure);
             }
             self.log.append_change(self.replicas.create_log_record());
+            self.log.run_after_sync(SyncAction::ConfirmPage(self.replicas.failures.version));
         }
         let replicas = &self.replicas.failures;
         if has_adopted_pages || !(replicas.is_restored || replicas.is_writing) {
@@ -134,6 +146,8 @@ impl Context {
                 }
             }
             replicas.version = version;
+            replicas.is_log_outdated |= page.synced_version > replicas.applied_version;
+            replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
                 replicas.page = page;
             }
@@ -156,6 +170,7 @@ impl Context {
 
     fn write_page(&mut self, version: u64) {
         let (client, replicas) = (&mut self.replicas.client, &mut self.replicas.failures);
+        replicas.page.synced_version = replicas.synced_version;
         client.write_value(replicas.page.get_index(), version, &replicas.page);
         (replicas.version, replicas.is_writing) = (version, true);
     }

@@ -21,6 +21,7 @@ pub(crate) struct ReplicaProgress {
     controls_version: u64,
     unreplicated_settings: Vec<(PublicKey, Setting)>,
     failures_version: u64,
+    is_log_outdated: bool,
 }
 
 pub(crate) struct Replicas {
@@ -46,6 +47,7 @@ impl Replicas {
             controls_version: self.controls.version,
             unreplicated_settings: self.controls.unreplicated_settings.keys().copied().collect(),
             failures_version: self.failures.applied_version,
+            is_log_outdated: self.failures.is_log_outdated,
         })
     }
 
@@ -55,6 +57,7 @@ impl Replicas {
         self.controls.unreplicated_settings =
             progress.unreplicated_settings.into_iter().map(|setting| (setting, 0)).collect();
         self.failures.applied_version = progress.failures_version;
+        self.failures.is_log_outdated = progress.is_log_outdated;
         self.client.min_page_version = progress.failures_version;
     }
 

@@ -40,6 +40,7 @@ pub(crate) struct LogWriter {
     changes: Vec<LogRecord>,
     actions: Vec<SyncAction>,
     is_sync_requested: bool,
+    is_entry_urgent: bool,
     next_entry_ms: u64,
     generation: u64,
     change_count: usize,
@@ -57,6 +58,7 @@ impl LogWriter {
             changes: Vec::new(),
             actions: Vec::new(),
             is_sync_requested: false,
+            is_entry_urgent: false,
             next_entry_ms: 0,
             generation: 0,
             change_count: 0,
@@ -86,6 +88,12 @@ impl LogWriter {
         self.request_sync();
     }
 
+    /// Like [`Self::run_after_sync`], but does not wait for [`MIN_ENTRY_INTERVAL_MS`].
+    pub fn run_after_urgent_sync(&mut self, action: SyncAction) {
+        self.run_after_sync(action);
+        self.is_entry_urgent = true;
+    }
+
     pub fn request_sync(&mut self) {
         self.is_sync_requested = true;
     }
@@ -96,7 +104,8 @@ impl LogWriter {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        (self.is_sync_requested || !self.changes.is_empty()).then_some(self.next_entry_ms)
+        let due_ms = if self.is_entry_urgent { 0 } else { self.next_entry_ms };
+        (self.is_sync_requested || !self.changes.is_empty()).then_some(due_ms)
     }
 
     pub fn is_entry_due(&self, now_ms: u64) -> bool {
@@ -108,7 +117,8 @@ impl LogWriter {
             return;
         }
         let burst_start_ms = now_ms.saturating_sub((BURST_ENTRY_COUNT - 1) * MIN_ENTRY_INTERVAL_MS);
-        self.next_entry_ms = self.next_entry_ms.max(burst_start_ms) + MIN_ENTRY_INTERVAL_MS;
+        self.next_entry_ms = self.next_entry_ms.clamp(burst_start_ms, now_ms) + MIN_ENTRY_INTERVAL_MS;
+        self.is_entry_urgent = false;
         let entry = encode(&(self.create_header(EntryKind::Changes), &self.changes));
         for change in self.changes.drain(..) {
             if let LogRecord::Replicated(progress) = change {

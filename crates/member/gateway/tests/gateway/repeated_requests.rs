@@ -118,12 +118,56 @@ fn sign_no_quote_for_a_declined_request_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "an ended request is quoted")]
 fn sign_no_quote_for_a_late_request_after_a_disk_loss() {
     let (mut fixture, order) = create_signed_order();
     assert_eq!(ask_dealer(&mut fixture, &order, 1_300, &["99.5"]), Ok(QuoteState::Late));
 
     check_request_stays_ended(&mut fixture, &order, true);
+}
+
+#[test]
+fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_reply() {
+    let (mut fixture, order) = create_signed_order();
+    fixture.simulation.conditions.sync_delay_ms = 200..=200;
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+
+    let disk = fixture.simulation.copy_disk(get_gateway(DEALER));
+    fixture.simulation.restore_disk(get_gateway(DEALER), disk);
+
+    check_request_stays_ended(&mut fixture, &order, false);
+}
+
+#[test]
+fn sign_no_quote_for_a_declined_request_after_a_disk_loss_and_another_restart() {
+    let (mut fixture, order) = create_signed_order();
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+
+    restart_gateway(&mut fixture, true);
+
+    check_request_stays_ended(&mut fixture, &order, false);
+}
+
+/// The gateway runs for `duration_ms` after the decline, and then returns with its disk from before the request.
+fn check_decline_on_older_disk(duration_ms: u64) {
+    let (mut fixture, order) = create_signed_order();
+    let old_disk = fixture.simulation.copy_disk(get_gateway(DEALER));
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+    fixture.run_for(duration_ms);
+
+    fixture.simulation.restore_disk(get_gateway(DEALER), old_disk);
+
+    check_request_stays_ended(&mut fixture, &order, false);
+}
+
+#[test]
+fn sign_no_quote_for_a_declined_request_on_an_older_disk() {
+    check_decline_on_older_disk(2_000);
+}
+
+#[test]
+#[should_panic(expected = "an ended request is quoted")]
+fn sign_no_quote_for_a_declined_request_on_a_copy_of_the_disk_from_just_before_the_crash() {
+    check_decline_on_older_disk(0);
 }
 
 #[test]
