@@ -15,8 +15,11 @@ use crate::{
     api::{
         ApiError, AssetBalance, Balances, BondReport, Call, ErrorCode, LedgerPosition, MAX_RECEIPTS_PER_CALL,
         NewOrder, OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
+        create_acceptance_conflict,
     },
     context::{CallResult, Caller, Context, create_argument_error},
+    finished::Fingerprint,
+    identity::open_fingerprint,
     orders::{compare_with_trade, get_closed_order},
     payments::PaymentRequest,
     trades::{create_trade_status, create_trade_updates, update_trade_status},
@@ -48,6 +51,12 @@ enum Purpose {
         account: AccountIndex,
         order: NewOrder,
         is_check: bool,
+    },
+    /// The first event of the trade of a repeated acceptance, with the fingerprint in its `quote_id`.
+    Acceptance {
+        account: AccountIndex,
+        order_id: String,
+        fingerprint: Fingerprint,
     },
     /// The first event of a finished trade, and then its final event if that is another.
     Trade {
@@ -228,6 +237,20 @@ impl Reads {
         self.start_read(context, caller, query, Purpose::Original { account, order, is_check })
     }
 
+    /// Reports the trade whose first event has `sequence`, unless its order has another fingerprint.
+    pub fn read_acceptance(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        account: AccountIndex,
+        order_id: String,
+        sequence: u64,
+        fingerprint: Fingerprint,
+    ) -> CallResult {
+        let query = create_records_query(context, account, sequence, 1);
+        self.start_read(context, caller, query, Purpose::Acceptance { account, order_id, fingerprint })
+    }
+
     /// Rebuilds the report of a finished order from the events of its trade.
     pub fn read_trade(
         &mut self,
@@ -313,6 +336,13 @@ impl Reads {
                     return Ok(Some(Reply::OrderChecked { is_new: false }));
                 }
                 return get_closed_order(context, self, caller, account, order.order_id);
+            }
+            Purpose::Acceptance { account, order_id, fingerprint } => {
+                let original = open_fingerprint(&context.accounts[account].keys.viewing_key, &receipt);
+                if original.is_some_and(|original| original != fingerprint) {
+                    return Err(create_acceptance_conflict(&order_id));
+                }
+                return get_closed_order(context, self, caller, account, order_id);
             }
             Purpose::Receipts { max_count } => {
                 receipts.truncate(max_count);

@@ -371,12 +371,14 @@ impl Orders {
     ) -> CallResult {
         let Some(own) = self.price_requests.requests.get(&compute_key(context, account, &order_id)) else {
             let nullifier = compute_nullifier(context, account, &order_id);
-            let original =
-                self.find_original(context, account, &nullifier).and_then(|(original, _)| original);
+            let (original, first_sequence) =
+                self.find_original(context, account, &nullifier).unwrap_or_default();
+            let accepted = extract_fingerprint(quote_id);
+            if let (None, Some(sequence), Some(accepted)) = (original, first_sequence, accepted) {
+                return reads.read_acceptance(context, caller, account, order_id, sequence, accepted);
+            }
             if self.orders.get(&nullifier).is_some_and(|open| open.stored.order.dealers != [dealer])
-                || original
-                    .zip(extract_fingerprint(quote_id))
-                    .is_some_and(|(original, accepted)| original != accepted)
+                || original.zip(accepted).is_some_and(|(original, accepted)| original != accepted)
             {
                 return Err(create_acceptance_conflict(&order_id));
             }

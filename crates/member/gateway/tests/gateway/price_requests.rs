@@ -292,8 +292,7 @@ fn answer_the_copy_of_a_price_whatever_lifetime_it_has_left() {
     assert_eq!(reply, Ok(Reply::Quote(QuoteState::Sent)));
 }
 
-#[test]
-fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first() {
+fn check_second_acceptance(has_lost_disk: bool) {
     for mut fixture in [Fixture::new_funded(9), Fixture::new(9)] {
         let calls = request_prices(&mut fixture, "a").into_iter().zip(DEALERS).map(|(answer, dealer)| {
             let PriceAnswer::Quoted { quote_id, .. } = answer else { panic!("{dealer} has given no price") };
@@ -305,12 +304,25 @@ fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first(
         fixture.wait_for_state("a", OrderStatus::is_final);
         fixture.run_for(1_000);
 
+        if has_lost_disk {
+            fixture.simulation.wipe_node(get_gateway(CLIENT));
+        }
         fixture.simulation.restart_node(get_gateway(CLIENT));
 
         let codes =
             calls.into_iter().map(|call| fixture.send_call(CLIENT, call).err().map(|error| error.code));
         assert_eq!(codes.collect::<Vec<_>>(), [None, Some(ErrorCode::Conflict)]);
     }
+}
+
+#[test]
+fn refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first() {
+    check_second_acceptance(false);
+}
+
+#[test]
+fn refuse_a_second_acceptance_after_the_loss_of_the_disk() {
+    check_second_acceptance(true);
 }
 
 #[test]
