@@ -117,10 +117,7 @@ impl GatewayCore {
                 context.metrics.trade_input_count += effects.get_party(party).spent_notes.len() as u64;
             }
             if party == Party::Client {
-                // The watcher fetches the notice of a claim in any case.
-                if !orders.reveal_quotes(context, effects)
-                    && matches!(receipt.get_event(), Event::TradeSettled(_))
-                {
+                if !orders.reveal_quotes(context, effects) {
                     watcher.missing_notices.add_trade(
                         context,
                         &effects.reference,

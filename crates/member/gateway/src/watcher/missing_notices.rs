@@ -1,4 +1,4 @@
-//! Fetches the notices of hosted clients' proven trades that the auction archive lacks.
+//! Fetches the notices of hosted clients' trades that the auction archive lacks.
 //!
 //! A venue sends a notice once, so a gateway that is down or disconnected misses it. The venue keeps it for as long as
 //! the trade could have been challenged as a claim.

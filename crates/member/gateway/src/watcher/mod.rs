@@ -320,15 +320,6 @@ impl Watcher {
         }) {
             context.auctions.record_claim_notice(ledger_time_ms, &notice.certificate, &notice.sealed);
         }
-        // The other party's notice lacks the client's quotes, which the venue may still send.
-        for (nullifier, _) in verified.iter().filter(|(_, notice)| notice.sender_index == COUNTERPARTY_INDEX)
-        {
-            if let Some(reference) = self.claims.get(nullifier).and_then(|watched| watched.reference)
-                && self.own_claims.contains_claim(nullifier)
-            {
-                self.missing_notices.add_trade(context, &reference, ledger_time_ms);
-            }
-        }
         self.record_backed_claims(context, verified);
         let mut unbacked: Vec<_> =
             self.claims.iter_mut().filter(|(_, watched)| watched.initial_remaining_ms.is_some()).collect();

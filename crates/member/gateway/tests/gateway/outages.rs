@@ -93,16 +93,16 @@ fn continue_an_order_across_restarts_that_follow_each_other_closely() {
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
-#[test]
-fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
+fn check_quotes_after_outage(mode: Mode) {
     let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
     fixture.run_for(3_000);
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.submit_order(&create_order("a", MILLION, mode)).unwrap();
     fixture
         .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
 
     fixture.simulation.crash_node(get_gateway(CLIENT));
-    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    let is_settlement = |event: &Event| matches!(event, Event::TradeSettled(_) | Event::ClaimSettled { .. });
+    fixture.run_until(|fixture| fixture.count_events(is_settlement) == 1);
     fixture.run_for(1_500);
     let mut count_notices_after_restart = || {
         fixture.simulation.restart_node(get_gateway(CLIENT));
@@ -110,7 +110,7 @@ fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
         fixture.simulation.crash_node(get_gateway(CLIENT));
         let events = fixture.committee.list_events();
         let trades = events.iter().filter_map(|event| match event {
-            Event::TradeSettled(effects) => Some(&**effects),
+            Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => Some(&**effects),
             _ => None,
         });
         let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
@@ -120,6 +120,16 @@ fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
     let notice_count = count_notices_after_restart();
     assert!(notice_count > 0);
     assert_eq!(count_notices_after_restart(), notice_count);
+}
+
+#[test]
+fn archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down() {
+    check_quotes_after_outage(Mode::Proven);
+}
+
+#[test]
+fn archive_the_quotes_of_a_claim_that_settled_while_its_gateway_was_down() {
+    check_quotes_after_outage(Mode::Optimistic);
 }
 
 #[test]
