@@ -121,6 +121,15 @@ impl FailureLog {
         later_orders.collect::<Vec<_>>().into_iter().rev().take(MAX_FAILURES_PER_CALL).cloned().collect()
     }
 
+    /// Returns every entry with its client, in the order of their tags.
+    pub fn list_entries(&self) -> Vec<(PublicKey, &FailedOrder)> {
+        let mut entries: Vec<_> = (self.clients.iter())
+            .flat_map(|(client, own)| own.orders.iter().map(|order| (*client, order)))
+            .collect();
+        entries.sort_by_key(|(_, order)| order.tag);
+        entries
+    }
+
     fn list_newest_first(&self, client: &PublicKey) -> impl Iterator<Item = &FailedOrder> {
         self.clients.get(client).into_iter().flat_map(|own| own.orders.iter().rev().skip(own.unsynced_count))
     }

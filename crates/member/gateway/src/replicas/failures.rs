@@ -36,6 +36,8 @@ struct Page {
     number: u64,
     /// The highest version of a page that a gateway's log was known to have synced before this write.
     synced_version: u64,
+    /// Whether this page and the earlier ones include the failures that the log had before the first page.
+    is_backfilled: bool,
     failures: Vec<FinalFailure>,
 }
 
@@ -121,13 +123,27 @@ impl Context {
             self.log.run_after_sync(SyncAction::ConfirmPage(self.replicas.failures.version));
         }
         let replicas = &self.replicas.failures;
-        if has_adopted_pages || !(replicas.is_restored || replicas.is_writing) {
+        let is_first_write = !(replicas.is_restored || replicas.is_writing);
+        if has_adopted_pages || is_first_write {
             let previous_version = replicas.version.max(replicas.applied_version);
+            if is_first_write && !replicas.page.is_backfilled {
+                self.queue_logged_failures();
+            }
             self.write_page(self.replicas.client.create_epoch(ledger_time_ms, previous_version));
         } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
             self.fill_page();
             self.write_page(self.replicas.failures.version + 1);
         }
+    }
+
+    /// Queues the failures of an earlier release, or those whose pages the nodes have lost.
+    fn queue_logged_failures(&mut self) {
+        let failures = self.failures.list_entries().into_iter().filter_map(|(client, order)| {
+            let finished = self.finished.get(&order.nullifier)?;
+            let fingerprint = finished.fingerprint.filter(|_| finished.outcome.get_sequences().is_none())?;
+            Some(FinalFailure { client, order: order.clone(), fingerprint })
+        });
+        self.replicas.failures.queue.extend(failures);
     }
 
     /// Continues from the latest page of another process, and returns whether there is one.
@@ -158,7 +174,7 @@ impl Context {
     fn fill_page(&mut self) {
         let FailureReplicas { page, queue, written_failures, .. } = &mut self.replicas.failures;
         if page.count_free_bytes() == 0 {
-            *page = Page { number: page.number + 1, failures: Vec::new() };
+            (page.number, page.failures) = (page.number + 1, Vec::new());
         }
         let mut free_bytes = page.count_free_bytes();
         while let Some(failure) = queue.pop_front_if(|_| free_bytes > 0) {
@@ -166,6 +182,7 @@ impl Context {
             page.failures.push(failure.clone());
             written_failures.push(failure);
         }
+        page.is_backfilled |= queue.is_empty();
     }
 
     fn write_page(&mut self, version: u64) {

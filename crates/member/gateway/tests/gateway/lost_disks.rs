@@ -295,9 +295,8 @@ fn keep_a_known_failure_that_an_older_disk_has_failed_again() {
     assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected);
 }
 
-/// A failure from before the upgrade has no copy, and neither has one that the ring of pages has overwritten.
+/// A failure from before the upgrade has no copy either.
 #[test]
-#[should_panic(expected = "the final failure has changed")]
 fn keep_a_failure_without_a_copy_after_the_loss_of_its_disk() {
     let (mut fixture, gateway) = (Fixture::new_funded(14), get_gateway(CLIENT));
     let (order, prices) = (create_order("a", MILLION, Mode::Proven), std::mem::take(&mut fixture.prices));
@@ -317,4 +316,32 @@ fn keep_a_failure_without_a_copy_after_the_loss_of_its_disk() {
     fixture.prices = prices;
 
     assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected, "the final failure has changed");
+}
+
+#[test]
+#[should_panic(expected = "the ring has overwritten the failure")]
+fn keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk() {
+    const BATCH_LENGTH: usize = 250;
+    let (mut fixture, gateway) = (Fixture::new(15), get_gateway(CLIENT));
+    let create_old_order = |order_id: &str| NewOrder {
+        received_unix_ms: Some(0),
+        ..create_order(order_id, MILLION, Mode::Proven)
+    };
+    fixture.run_for(20_000);
+    fixture.submit_order(&create_old_order("a")).unwrap();
+    fixture.wait_for_failure("a");
+    // A page holds 76 failures with ids of this length.
+    for first_index in (0..80 * usize::from(vireo_runtime::REGISTER_COUNT)).step_by(BATCH_LENGTH) {
+        for index in first_index..first_index + BATCH_LENGTH {
+            fixture.start_order(&create_old_order(&format!("{index:0>MAX_ID_BYTES$}")));
+        }
+        fixture.run_for(50);
+    }
+    fixture.run_for(15_000);
+
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+
+    let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
+    fixture.send_call(CLIENT, call).expect("the ring has overwritten the failure");
 }
