@@ -9,13 +9,18 @@ is written at the timeout, so most late answers do not wait. The oracle again re
 
 **Cost.** 73 bytes of log for each decline or timeout, and a shared sync at most every 20 ms. Throughput was not measured.
 
-**Open.** A lost or older disk forgets the record. A decline does not wait for its sync, which would limit a sequential program to 50 declines a second, so a crash
-before that sync can forget it too. The dealer is then shown the request again, and only its own second answer can trade. Refusing every request that may
-predate the start would lose the best quote in each restart. New request ids for each process would cover any disk, but a program could no longer repeat an answer
-across a restart. That was not built.
+**A crash after a decline.** At first a decline did not wait for its sync, since the 20 ms between log entries would limit a sequential program to 50 declines a second. Its reply and
+its event now wait, and the entry for a reply is written at once. That costs up to one sync for each burst of answers with a decline.
+
+**A lost or older disk.** Refusing every request that may predate the start would lose the best quote in each restart, so the gateway must know whether its log is the latest. It syncs the version of each
+[periodic write](bug-failure-copies-showed-their-time.md) to the settlement nodes, and the next write names that version. A log that lacks it is outdated, and its gateway times out those requests
+without showing them. That costs a sync a second, and the dealer's part in the auctions that were open at such a start.
+
+**Open.** A copy of the disk from the last 2 s before a crash has the version that the nodes know, so it looks like the latest. Closing that needs a write to the nodes before each decline is reported, which either
+shows them every decline or delays each by a second.
 
 **A paused gateway.** An answer that a gateway reads after a pause may have been sent in time, or not. Both look the same to it, and the first must
 [keep its auction](late-quotes.md). So a dealer that pauses its own gateway gains what a modified one can: up to 3 s, within the venue's budget for late gateways.
 
-**Tests.** In `repeated_requests.rs`: `sign_no_quote_for_a_late_request_after_a_restart` and `sign_no_quote_for_a_declined_request_after_a_restart`.
-`sign_no_quote_for_a_late_request_after_a_disk_loss` and `refuse_a_quote_that_is_sent_after_the_timeout_to_a_paused_gateway` are expected to fail.
+**Tests.** In `repeated_requests.rs`: those that start with `sign_no_quote_for`.
+`sign_no_quote_for_a_declined_request_on_a_copy_of_the_disk_from_just_before_the_crash` and `refuse_a_quote_that_is_sent_after_the_timeout_to_a_paused_gateway` are expected to fail.

@@ -12,8 +12,9 @@ acceptance does not state them.
 of an earlier release. Logging each request would add a sync to it, and comparing the trade's dealer would miss failed
 orders.
 
-**Cost.** Two more hashes for each price that is shown. After the loss of the disk, the acceptance still returns the
-trade without a comparison, and that names its dealer.
+**Cost.** Two more hashes for each price that is shown. After the loss of the disk, each acceptance first reads the
+fingerprint of its trade from the ledger.
 
-**Test.** `refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first` in
+**Test.** `refuse_a_second_acceptance_after_a_restart_whatever_the_outcome_of_the_first` and
+`refuse_a_second_acceptance_after_the_loss_of_the_disk` in
 `crates/member/gateway/tests/gateway`.

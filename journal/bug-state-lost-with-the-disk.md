@@ -25,12 +25,9 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 
 ## Cost
 
-- A start needs one more read and one synced write at 11 nodes. A final failure comes one such write later, at most five of which start in a second
-  unless pages fill. A trade costs nothing.
-- A settlement node sees when a gateway's order fails or its controls change, and the count of failures within a page of about 160. It sees no member, id,
-  reason or amount. Hiding the times would need a synced write at 16 nodes several times a second for every gateway. This is a new leak: the test of a settlement
-  node's view once showed no unfilled order, and `hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node` is now expected to fail. The fix is kept,
-  since a finally failed order that trades is worse. Writes of a fixed size at a fixed interval would close the leak, and were not tried.
+- A start needs one more read and one synced write at 11 nodes. A final failure waits for the next
+  [periodic write](bug-failure-copies-showed-their-time.md). A trade costs nothing.
+- A settlement node sees when a gateway's controls change, and when a page of about 160 failures fills. It sees no member, id, reason or amount.
 - A node keeps up to 17 MiB for each gateway, in memory too. An old failure takes 32 bytes of a gateway's checkpoint for ever.
 - There is a new channel, and the log has two new records.
 
@@ -41,7 +38,16 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 - **An open order.** It would have to be at 11 nodes before its acknowledgement. That is a round trip and 16 syncs for each log entry of each gateway, shows
   the nodes every order as it arrives, and refuses orders during a halt. At 2,500 orders/s it would fill the ring in a minute. It was not built. Nothing
   wrong trades, and the member can send the order again. `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
-- Failures beyond the ring, and those from before the upgrade, are on one disk. A copy never replaces an outcome that the disk has, which an
+- **Failures beyond the ring** are on one disk. A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
+  only moves the loss. `gateway::keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.
+
+## Later corrections
+
+- Failures from before the upgrade had no copy. A gateway now queues its whole log of failures at each start until a page records that they were all written
+  (`gateway::keep_a_failure_without_a_copy_after_the_loss_of_its_disk`). New failures wait behind them.
+- A gateway asked an idle node for an old page that another node had lost only at its next list of versions, up to 30 s later. Each list now wakes the idle nodes
+  (`gateway::copy_old_pages_at_once_to_a_node_that_loses_them_after_the_gateway_has_started`).
+- A copy never replaces an outcome that the disk has, which an
   independent model tester showed it did at first (`gateway::keep_a_known_failure_that_an_older_disk_has_failed_again`).
 
 ## Tests
