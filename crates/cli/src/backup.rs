@@ -9,8 +9,8 @@ pub fn prepare_data(config: &NodeConfig, data_directory: &Path) -> Result<()> {
     if config.role == Role::Gateway {
         vireo_gateway::abandon_open_orders(data_directory, *config.load_configuration()?.get_network_id())?;
         eprintln!(
-            "Orders that were open at the backup are not sent again. Kill switches and dealer limits are as they \
-                 were then. FIX sessions must log on with ResetSeqNumFlag."
+            "Orders that were open at the backup are not sent again. The gateway reads newer kill switches and \
+                 dealer limits from the settlement nodes. FIX sessions must log on with ResetSeqNumFlag."
         );
     }
     Ok(())

@@ -247,6 +247,16 @@ fn pay_and_reconcile_supply(test: &TestNetwork, statement_height: u64) {
     fs::write(test.get_path("custody.csv"), custody.replace("USD,5000000", "USD,4999999.99")).unwrap();
     let supply = select_fields(&test.read_json("issuer supply --custody custody.csv", 1), "asset difference");
     assert_eq!(supply, ["EUR 0.00", "USD -0.01", "US91282CLF67 0.00"]);
+    accept_the_advised_option_to_ignore_a_column(test, &custody);
+}
+
+fn accept_the_advised_option_to_ignore_a_column(test: &TestNetwork, custody: &str) {
+    let deposits = "deposit_id,member_id,asset,amount\nDEP-1,C1,USD,1\n";
+    for (command, text) in [("supply --custody", custody), ("deposit --dry-run --file", deposits)] {
+        fs::write(test.get_path("desks.csv"), text.replace('\n', ",desk\n")).unwrap();
+        test.check_error(&format!("issuer {command} desks.csv"), 2, "--ignore-column");
+        test.run_vireo(&format!("issuer {command} desks.csv --ignore-column desk"));
+    }
 }
 
 fn restore_without_the_gateway(test: &TestNetwork) {

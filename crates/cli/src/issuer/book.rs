@@ -19,7 +19,7 @@ use vireo_reports::{
         Table,
     },
 };
-use vireo_tables::{Column, ColumnKind, InputError};
+use vireo_tables::{Column, ColumnKind, InputError, TableOptions};
 
 use super::connect_to_issuer;
 use crate::{
@@ -33,6 +33,8 @@ pub struct SupplyArguments {
     /// A CSV file with the columns asset and amount: what the issuer holds. Any difference gives exit status 1
     #[arg(long, value_name = "FILE")]
     custody: Option<PathBuf>,
+    #[command(flatten)]
+    table_options: TableOptions,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -54,11 +56,15 @@ pub struct MovementArguments {
 }
 
 /// Returns the total of each asset. An asset may have several rows, such as one for each custody account.
-fn read_custody_file(path: &Path, market: &Market) -> Result<BTreeMap<Asset, u128>, InputError> {
+fn read_custody_file(
+    path: &Path,
+    options: &TableOptions,
+    market: &Market,
+) -> Result<BTreeMap<Asset, u128>, InputError> {
     const ASSET: Column = Column::required("asset", ColumnKind::Text);
     const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
     let mut totals = BTreeMap::new();
-    vireo_tables::Table::open(path, &[ASSET, AMOUNT])?.visit_rows(|row| {
+    vireo_tables::Table::open_with_options(path, &[ASSET, AMOUNT], options)?.visit_rows(|row| {
         let asset = find_asset(market, row.parse_text(ASSET)?)
             .map_err(|reason| row.create_value_error(ASSET, reason))?;
         let minor_digits = market.get_minor_digits(&asset).unwrap_or(0);
@@ -79,11 +85,11 @@ pub(super) async fn read_supplies(
 }
 
 pub async fn reconcile_supply(
-    SupplyArguments { custody, network, format }: SupplyArguments,
+    SupplyArguments { custody, table_options, network, format }: SupplyArguments,
 ) -> Result<ExitCode> {
     let network = network.load_network()?;
     let market = network.load_market()?;
-    let custody = custody.map(|path| read_custody_file(&path, &market)).transpose()?;
+    let custody = custody.map(|path| read_custody_file(&path, &table_options, &market)).transpose()?;
     let mut supplies = read_supplies(&network, &connect_to_issuer(&network).await?).await?;
     for asset in custody.iter().flat_map(BTreeMap::keys) {
         supplies.entry(asset.clone()).or_default();

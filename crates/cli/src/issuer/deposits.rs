@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use vireo_issuer::api::{MAX_DEPOSITS_PER_CALL, NewDeposit};
 use vireo_market::{Market, parse_amount};
-use vireo_tables::{Column, ColumnKind, InputError, Table};
+use vireo_tables::{Column, ColumnKind, InputError, Table, TableOptions};
 use vireo_wallet::split_deposit;
 
 use super::{connect_to_issuer, print_operation};
@@ -38,6 +38,8 @@ pub struct DepositArguments {
     /// A CSV file with the columns deposit_id, member_id, asset and amount. Every row is checked before any is sent
     #[arg(long, value_name = "FILE", conflicts_with_all = ["id", "to", "asset", "amount"])]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    table_options: TableOptions,
     /// Only check the file, and count its new deposits
     #[arg(long, conflicts_with = "id")]
     dry_run: bool,
@@ -48,11 +50,11 @@ pub struct DepositArguments {
 }
 
 pub async fn submit_deposits(arguments: DepositArguments) -> Result<()> {
-    let DepositArguments { id, to, amount, file, dry_run, network, format } = arguments;
+    let DepositArguments { id, to, amount, file, table_options, dry_run, network, format } = arguments;
     let network = network.load_network()?;
     let (Some(id), Some(to), Some(amount)) = (id, to, amount) else {
-        return submit_file(&network, &file.expect("clap requires a file or one deposit"), dry_run, format)
-            .await;
+        let path = file.expect("clap requires a file or one deposit");
+        return submit_file(&network, &path, &table_options, dry_run, format).await;
     };
     let market = network.load_market()?;
     let member = find_member(&market, &to).map_err(|reason| InvalidArgument::new("--to", reason))?;
@@ -65,10 +67,11 @@ pub async fn submit_deposits(arguments: DepositArguments) -> Result<()> {
 async fn submit_file(
     network: &NetworkFiles,
     path: &Path,
+    options: &TableOptions,
     is_dry_run: bool,
     format: OutputFormat,
 ) -> Result<()> {
-    let deposits = read_deposit_file(path, &network.load_market()?)?;
+    let deposits = read_deposit_file(path, options, &network.load_market()?)?;
     let (client, deposit_count) = (connect_to_issuer(network).await?, deposits.len());
     let new_count = client.check_deposits(&deposits).await?;
     let mut height = None;
@@ -86,12 +89,16 @@ async fn submit_file(
     )
 }
 
-fn read_deposit_file(path: &Path, market: &Market) -> Result<Vec<NewDeposit>, InputError> {
+fn read_deposit_file(
+    path: &Path,
+    options: &TableOptions,
+    market: &Market,
+) -> Result<Vec<NewDeposit>, InputError> {
     const DEPOSIT_ID: Column = Column::required("deposit_id", ColumnKind::Text);
     const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
     const ASSET: Column = Column::required("asset", ColumnKind::Text);
     const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
-    let table = Table::open(path, &[DEPOSIT_ID, MEMBER_ID, ASSET, AMOUNT])?;
+    let table = Table::open_with_options(path, &[DEPOSIT_ID, MEMBER_ID, ASSET, AMOUNT], options)?;
     table.check_unaltered_ids(DEPOSIT_ID)?;
     let (mut deposits, mut ids) = (Vec::new(), HashSet::new());
     table.visit_rows(|row| {

@@ -1,5 +1,6 @@
 //! Recognizes ids that do not survive a spreadsheet. An altered id is a new id, so its order would trade again.
 
+use icu_normalizer::ComposingNormalizer;
 use vireo_market::is_scientific_notation;
 
 use crate::{
@@ -66,6 +67,8 @@ fn find_alteration(id: &str) -> Option<&'static str> {
         Some("a spreadsheet has replaced this cell with an error")
     } else if ["true", "false"].iter().any(|name| name.eq_ignore_ascii_case(id)) {
         Some("a spreadsheet writes this as a truth value, in its own letter case and language")
+    } else if !ComposingNormalizer::new_nfc().is_normalized(id) {
+        Some("the text is not in Unicode form NFC, so a program may have decomposed its accented letters")
     } else {
         None
     }

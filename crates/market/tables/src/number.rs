@@ -25,7 +25,7 @@ impl DecimalMark {
 pub(crate) enum NumberError {
     #[error(
         "the number is ambiguous, because its separator could mark decimals or thousands; write it without a \
-         thousands separator"
+         thousands separator, or with a fourth decimal"
     )]
     Ambiguous,
     #[error("the number's decimal mark differs from that of the other numbers in this file")]

@@ -162,8 +162,11 @@ impl<'a> Row<'a> {
         let mark = match column.kind {
             ColumnKind::Percent if text.contains(',') => Some(DecimalMark::Comma),
             ColumnKind::Percent => Some(DecimalMark::Point),
-            ColumnKind::Amount => self.table.get_decimal_mark(),
-            _ => self.table.get_decimal_mark().or(Some(DecimalMark::Point)),
+            // A program that groups digits with points separates cells with something other than a comma.
+            ColumnKind::Rate if self.table.header.delimiter == b',' => {
+                self.table.get_decimal_mark().or(Some(DecimalMark::Point))
+            }
+            _ => self.table.get_decimal_mark(),
         };
         let text = normalize_number(text, mark).or_else(|error| {
             // An amount's other separator groups thousands, once another number has shown the decimal mark.

@@ -143,3 +143,31 @@ fn refuse_a_file_that_is_truncated_inside_its_last_cell() {
     let text = "id,amount\nA,250000\nB,100\n";
     assert!(read_amounts(&text[..15]).is_err(), "a truncated file is read as complete");
 }
+
+#[test]
+fn refuse_a_price_whose_point_may_group_thousands() {
+    let read_price = |text: &str| {
+        let mut price = 0;
+        let parse_price = |text: &str| vireo_market::parse_amount(text, 4);
+        Table::open(write_file(text).path(), &SCHEMA)?
+            .visit_rows(|row| row.parse_number(SCHEMA[2], parse_price).map(|value| price = value))
+            .map(|()| price)
+    };
+    for text in ["id;amount;price\nA;250000;1.350\n", "id\tamount\tprice\nA\t250000\t1.350\n"] {
+        assert!(read_price(text).expect_err(text).message.contains("ambiguous"), "{text}");
+    }
+    for text in [
+        "id,amount,price\nA,250000,1.350\n",
+        "id;amount;price\nA;250000;1.3500\n",
+        "id;amount;price\nA;250000.00;1.350\n",
+    ] {
+        assert_eq!(read_price(text).unwrap(), 13_500, "{text}");
+    }
+}
+
+#[test]
+fn refuse_an_id_with_decomposed_letters() {
+    assert_eq!(read_ids("id,amount\nDEP-Z\u{fc}rich,1\n", &[]).unwrap(), ["DEP-Z\u{fc}rich"]);
+    let error = read_ids("id,amount\nDEP-Zu\u{308}rich,1\n", &[]).unwrap_err();
+    assert!(error.message.contains("NFC"), "{error}");
+}
