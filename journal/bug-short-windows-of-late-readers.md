@@ -19,6 +19,10 @@ blocks reached the client within 95 ms of their timestamps.
 On `3f2ec6c`, at a load average of 150 to 270, `wipe-gateways`, `partition-coordinators` and `default-lifetime-partition-8-8` passed. `dual-path-different-notes` had 53 short rows outside
 its faults. Every window that its client saw short had at least 20,127 ms between the headers, and a claim's status trailed its block by up to 5.1 s.
 
+On the `full` profile and an idle machine, the reference checker applies to seven scenarios, and passed six in one run each. `kill-everything` had 1,779 short rows among 100,000 orders.
+Its least window between headers was 20,041 ms. All those claims were accepted 2 to 6 s after the restart of all 243 processes, and belonged to 5 of the 16 clients' gateways.
+One such gateway answered its client first 3.8 s after the restart, and then took 2.5 s to deliver about 2,200 pending and 2,000 other statuses between `overloaded` replies.
+
 **Not fixed.** The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
 ([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.
 The stall after a gateway's lost disk, which caused gaps of seconds, [is fixed](bug-resubmission-blocks-events.md).
