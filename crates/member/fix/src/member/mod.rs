@@ -210,7 +210,7 @@ impl Member {
             EventKind::Trade(trade) => {
                 self.handle_trade_event(context, None, trade, event.receipt.as_deref())
             }
-            EventKind::Order(status) => self.update_order(context, status.nullifier, status.state),
+            EventKind::Order(status) => self.handle_order_event(context, status.nullifier, status.state),
             EventKind::Request(request) => self.forward_request(context, request),
             EventKind::Quote { request_id, state, cover_prices, .. } => {
                 self.report_cover_prices(context, request_id, &cover_prices);

@@ -47,11 +47,28 @@ struct OpenOrder {
     is_restored: bool,
     /// Whether the gateway had the order before its first submission, once the first check has shown that.
     has_original: Option<bool>,
+    /// Whether the gateway's order of this id has these terms, once the reply to a submission has shown that.
+    has_equal_terms: Option<bool>,
+    /// The final failure of the gateway's order, if its event arrived before `has_equal_terms` was true.
+    early_failure: Option<Failure>,
 }
 
 impl OpenOrder {
     fn new(stored: Logged<StoredOrder>, is_restored: bool) -> Self {
-        Self { stored, call_id: None, is_unknown: false, is_restored, has_original: None }
+        Self {
+            stored,
+            call_id: None,
+            is_unknown: false,
+            is_restored,
+            has_original: None,
+            has_equal_terms: None,
+            early_failure: None,
+        }
+    }
+
+    /// Returns whether the outcome of the gateway's order is this record's, if that is known.
+    fn shares_outcome(&self) -> Option<bool> {
+        if self.stored.value.order.is_some() { self.has_equal_terms } else { Some(true) }
     }
 
     /// A stale copy of a known order is reported like any other copy.
@@ -91,6 +108,16 @@ impl Orders {
 
     pub fn get_order(&self, nullifier: &Nullifier) -> Option<&StoredOrder> {
         self.open.get(nullifier).map(|open| &*open.stored.value)
+    }
+
+    /// Returns whether the order is open, and may have other terms than the gateway's order of its id.
+    pub fn awaits_comparison(&self, nullifier: &Nullifier) -> bool {
+        self.open.get(nullifier).is_some_and(|open| open.shares_outcome().is_none())
+    }
+
+    /// Has no effect while a submission of the order is unanswered.
+    pub fn queue_submission(&mut self, nullifier: Nullifier) {
+        self.unsubmitted.push(nullifier);
     }
 
     pub fn restore_order(&mut self, nullifier: Nullifier, stored: Option<Logged<StoredOrder>>) {
@@ -310,16 +337,27 @@ impl Member {
         open.call_id = None;
         let stored = open.stored.value.clone();
         // A cancellation compares no terms, so it may have found an order with which this one conflicts.
-        let is_uncompared = !open.is_unknown
-            && matches!(
-                *stored,
-                StoredOrder { order: Some(_), phase: Phase::Unacknowledged, cancellation_id: Some(_), .. }
-            );
+        let is_uncompared =
+            !open.is_unknown && stored.cancellation_id.is_some() && open.shares_outcome() != Some(true);
         open.is_unknown =
             reply.as_ref().map_or_else(|error| error.code == ErrorCode::NotFound, |_| is_uncompared);
+        open.has_equal_terms = match &reply {
+            Ok(_) if !is_uncompared => Some(true),
+            Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(false),
+            _ => open.has_equal_terms,
+        };
+        let early_failure = open.early_failure;
         self.orders.deferred.remove(&nullifier);
         match reply {
-            Ok(_) if is_uncompared => self.orders.unsubmitted.push(nullifier),
+            Ok(Reply::Order(report)) if is_uncompared => {
+                self.orders.unsubmitted.push(nullifier);
+                // An acknowledged order is pending cancellation whichever order the gateway has stopped.
+                if let state @ OrderState::Failed { is_final: false, .. } = report.status.state
+                    && stored.phase != Phase::Unacknowledged
+                {
+                    self.update_order(context, nullifier, state);
+                }
+            }
             Ok(Reply::Order(report)) => {
                 let state = report.status.state;
                 if stored.cancellation_id.is_some()
@@ -328,6 +366,9 @@ impl Member {
                     self.repeat_submission(context, nullifier);
                 }
                 self.update_order(context, nullifier, state);
+                if let Some(failure) = early_failure {
+                    self.update_order(context, nullifier, OrderState::Failed { failure, is_final: true });
+                }
             }
             Err(ApiError { code: ErrorCode::NotFound, .. }) if stored.order.is_some() => {
                 self.orders.unsubmitted.push(nullifier)
@@ -384,8 +425,32 @@ impl Member {
         remaining_ms > 0
     }
 
+    pub(super) fn handle_order_event(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        state: OrderState,
+    ) {
+        match (self.orders.open.get_mut(&nullifier), &state) {
+            (Some(open), &OrderState::Failed { failure, is_final: true })
+                if open.shares_outcome() != Some(true) =>
+            {
+                open.early_failure = Some(failure)
+            }
+            _ => self.update_order(context, nullifier, state),
+        }
+    }
+
+    /// Rejects the open order if its id has traded on other terms. No copy of the disk can trade it any more.
+    pub(super) fn reject_conflicting_order(&mut self, context: &mut Context, nullifier: Nullifier) {
+        if self.orders.open.get(&nullifier).is_some_and(|open| open.shares_outcome() == Some(false)) {
+            let (reason, text) = create_conflict();
+            self.reject_order(context, nullifier, reason, &text);
+        }
+    }
+
     /// Reports what has changed if the order is open, and the gateway has it in `state`.
-    pub(super) fn update_order(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
+    fn update_order(&mut self, context: &mut Context, nullifier: Nullifier, state: OrderState) {
         let Some(open) = self.orders.open.get(&nullifier) else { return };
         let (stored, is_stale) = (open.stored.value.clone(), open.is_stale());
         let reporter = stored.create_reporter(context, nullifier);
@@ -606,12 +671,10 @@ impl Member {
         let stored = context
             .log
             .append_record(&self.identity.member, stored, |stored| LogRecord::Order(nullifier, Some(stored)));
-        let (call_id, has_original) =
-            self.orders.open.get(&nullifier).map_or((None, None), |open| (open.call_id, open.has_original));
-        self.orders
-            .open
-            .entry(nullifier)
-            .insert_entry(OpenOrder { call_id, has_original, ..OpenOrder::new(stored, false) })
-            .into_mut()
+        let open = match self.orders.open.remove(&nullifier) {
+            Some(previous) => OpenOrder { stored, is_unknown: false, is_restored: false, ..previous },
+            None => OpenOrder::new(stored, false),
+        };
+        self.orders.open.entry(nullifier).or_insert(open)
     }
 }

@@ -55,6 +55,8 @@ pub(super) struct Trades {
     /// Present from the first Logon until `cursor` has a sequence.
     start: Option<SessionStart>,
     feed: Feed,
+    /// The order with the id of the trade at the cursor. The stream waits until the gateway has compared their terms.
+    awaited_order: Option<Nullifier>,
     /// Bounded by the ledger's limit on pending claims.
     pending: BTreeMap<Nullifier, Logged<PendingTrade>>,
     pub retry_ms: Option<u64>,
@@ -137,7 +139,11 @@ impl Member {
             }
             _ => return,
         };
-        if self.trades.feed == Feed::Behind && self.trades.retry_ms.is_none() {
+        self.trades.awaited_order.take_if(|nullifier| !self.orders.awaits_comparison(nullifier));
+        if self.trades.feed == Feed::Behind
+            && self.trades.retry_ms.is_none()
+            && self.trades.awaited_order.is_none()
+        {
             self.trades.feed = Feed::Reading { is_stale: false };
             let call = Call::ListTradeUpdates { member: self.identity.member.clone(), first_sequence };
             self.start_call(context, purpose, call);
@@ -172,10 +178,9 @@ impl Member {
             return;
         }
         for update in page.updates {
-            if !self.session.is_receiving() {
+            if !self.session.is_receiving() || !self.report_update(context, update) {
                 return;
             }
-            self.report_update(context, update);
         }
         self.trades.cursor.next_sequence = Some(page.next_sequence);
         if !is_stale && page.next_sequence >= page.event_count {
@@ -224,7 +229,17 @@ impl Member {
         );
     }
 
-    fn report_update(&mut self, context: &mut Context, update: TradeUpdate) {
+    /// Returns `false` if `update` must be read again later.
+    fn report_update(&mut self, context: &mut Context, update: TradeUpdate) -> bool {
+        if let TradeChange::Started(TradeStatus { party: Party::Client, nullifier, .. }) = update.change {
+            if self.orders.awaits_comparison(&nullifier) {
+                self.orders.queue_submission(nullifier);
+                self.trades.awaited_order = Some(nullifier);
+                self.trades.require_ledger_read();
+                return false;
+            }
+            self.reject_conflicting_order(context, nullifier);
+        }
         self.trades.cursor.next_sequence = Some(update.sequence + 1);
         let time = UtcTimestamp(update.wall_time_ms);
         let mut filled_order = None;
@@ -260,7 +275,7 @@ impl Member {
             TradeChange::Advanced { nullifier, stage } => {
                 // A trade that started before the first logon has no reports.
                 let Some(trade) = self.trades.pending.get(&nullifier).map(|trade| trade.value.clone()) else {
-                    return;
+                    return true;
                 };
                 let member = &self.identity.member;
                 if matches!(stage, TradeStage::Settled(_) | TradeStage::Rejected(_)) {
@@ -277,5 +292,6 @@ impl Member {
         if let Some((nullifier, stored)) = filled_order {
             self.reject_cancellation(context, nullifier, &stored, Status::Filled);
         }
+        true
     }
 }

@@ -293,3 +293,61 @@ fn refuse_a_status_request_provisionally_if_its_lookup_fails() {
 
     fixture.expect_messages(&client, &["35=j|372=H|379=A1|380=4"]);
 }
+
+/// Returns the call by which another API submits a sale as order A1.
+fn create_conflicting_submission() -> Call {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    let mut order = fixture.gateway.get_terms("A1").clone();
+    order.lines[0].side = vireo_protocol::Side::Sell;
+    Call::SubmitOrder { member: parse_member(CLIENT), order }
+}
+
+#[test]
+fn reject_an_acknowledged_order_whose_id_another_api_has_taken() {
+    for (has_traded, is_outcome_first) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+        assert!(fixture.answer_call(fixture.calls.len() - 1));
+        fixture.gateway.answer_call(&create_conflicting_submission()).unwrap().unwrap();
+        if !is_outcome_first {
+            fixture.run_until_idle();
+        }
+
+        if has_traded {
+            fixture.gateway.start_trade("A1", "99.5");
+        } else {
+            fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+        }
+        fixture.run_until_idle();
+        fixture.advance_time(18_000);
+        fixture.run_until_idle();
+
+        let mut expected = vec!["150=0|54=1", "150=6|54=1", "150=8|103=6|54=1"];
+        expected.extend(has_traded.then_some("150=F|11=A1|54=2"));
+        let mut reports = fixture.take_messages(&client);
+        reports.retain(|message| message.matches_pattern("35=8"));
+        assert_eq!(reports.len(), expected.len(), "{reports:#?}");
+        assert!(
+            reports.iter().zip(expected).all(|(report, pattern)| report.matches_pattern(pattern)),
+            "{reports:#?}"
+        );
+    }
+}
+
+#[test]
+fn reject_an_order_that_conflicts_with_an_unreported_trade() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.close_connection(client.connection);
+    fixture.gateway.answer_call(&create_conflicting_submission()).unwrap().unwrap();
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.run_until_idle();
+
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+
+    fixture.expect_messages(&client, &["35=A", "150=8|103=6|54=1", "150=F|11=A1|54=2"]);
+}
