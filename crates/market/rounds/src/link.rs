@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order,
@@ -69,6 +69,8 @@ pub struct VenueLink {
     /// No order is overdue, or added to a poll, before this time.
     next_scan_ms: Option<u64>,
     last_backup: usize,
+    /// The accounts that have excluded the venue since the start, possibly after signing an order that names it.
+    excluding_clients: HashSet<PublicKey>,
 }
 
 impl VenueLink {
@@ -85,6 +87,7 @@ impl VenueLink {
             last_round_ms: None,
             next_scan_ms: None,
             last_backup: get_coordinator_index(venue),
+            excluding_clients: HashSet::default(),
         }
     }
 
@@ -110,8 +113,22 @@ impl VenueLink {
         self.orders.get(order_digest)?.coordinator
     }
 
+    /// Unless `is_trusted`, no order of `client` is sent or repeated from now on.
+    pub fn set_client_trust(&mut self, client: PublicKey, is_trusted: bool) {
+        if is_trusted {
+            self.excluding_clients.remove(&client);
+        } else if self.excluding_clients.insert(client) {
+            self.retain_orders(|open| {
+                open.order.upgrade().is_some_and(|order| order.get_authorization().client != client)
+            });
+        }
+    }
+
     pub fn submit_order(&mut self, order_digest: Digest, order: &Arc<Order>) {
         self.remove_order(&order_digest);
+        if self.excluding_clients.contains(&order.get_authorization().client) {
+            return;
+        }
         let order = Arc::downgrade(order);
         let open = OpenOrder {
             order,
@@ -358,10 +375,14 @@ impl VenueLink {
         ToVenue::Poll { round: self.last_round, backup_index: self.last_backup as u8, overdue_orders }
     }
 
+    fn retain_orders(&mut self, is_retained: impl Fn(&OpenOrder) -> bool) {
+        self.orders.retain(|_, open| is_retained(open));
+        self.unmatched_count = self.orders.values().filter(|open| open.root.is_none()).count();
+    }
+
     /// Moves the overdue orders of former leaders to the current one, and returns the oldest of the others.
     fn scan_orders(&mut self, now_ms: u64) -> Vec<Arc<Order>> {
-        self.orders.retain(|_, open| open.order.strong_count() > 0);
-        self.unmatched_count = self.orders.values().filter(|open| open.root.is_none()).count();
+        self.retain_orders(|open| open.order.strong_count() > 0);
         let overdue_digests = self.list_sent_orders(|open| open.due_ms <= Some(now_ms));
         let (polled_digests, moved_digests): (Vec<_>, Vec<_>) =
             overdue_digests.into_iter().partition(|order_digest| {

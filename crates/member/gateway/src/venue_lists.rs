@@ -108,6 +108,11 @@ pub(crate) fn finish_saving(
     let reply = match result {
         Ok(file) => {
             context.venue_lists.file = file;
+            let client = context.accounts[account].keys.get_account();
+            for venue in (0..).take(context.configuration.venues.len()) {
+                let is_trusted = context.is_venue_trusted(account, venue);
+                context.venues.get_link(venue).set_client_trust(client, is_trusted);
+            }
             context.accounts[account].record_call(caller, Setting::Venues);
             Ok(get_venues(context, account))
         }

@@ -206,6 +206,9 @@ impl PriceRequests {
         while let Some(&(_, key)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= context.now_ms) {
             self.timers.pop_first();
             let own = self.requests.get_mut(&key).expect("a timer belongs to a request");
+            if let Some(relays) = &mut own.relays {
+                relays.retain(|relay| context.is_venue_trusted(key.0, relay.venue));
+            }
             let Some(relay) = own.relays.as_mut().map(Vec::pop) else {
                 self.requests.remove(&key);
                 continue;

@@ -179,3 +179,43 @@ fn send_no_quote_to_a_venue_that_the_dealer_has_excluded_since_the_request() {
         assert_eq!(quoted_venues.get(), [false, path_count == 2]);
     }
 }
+
+#[test]
+fn repeat_no_order_or_price_request_at_a_venue_that_the_client_has_since_excluded() {
+    for is_price_request in [false, true] {
+        let mut fixture = Fixture::new_funded(6);
+        set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+        let (gateway, nodes) = (get_gateway(CLIENT), fixture.network.configuration.venues[0].decision_nodes);
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            *sender != gateway || !nodes.contains(&envelope.peer)
+        });
+        let (member, order) = (parse_member(CLIENT), create_order("a", MILLION, Mode::Proven));
+        let call = if is_price_request {
+            Call::RequestPrices { member, order }
+        } else {
+            Call::SubmitOrder { member, order }
+        };
+        let call_id = fixture.start_call(CLIENT, call);
+        fixture.run_for(100);
+
+        set_venues(&mut fixture, CLIENT, &[1]).unwrap();
+        let plaintext_count = Rc::new(Cell::new(0));
+        let counter = plaintext_count.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let item_count = match envelope.decode() {
+                _ if *sender != gateway || !nodes.contains(&envelope.peer) => 0,
+                Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
+                    orders.len()
+                }
+                Ok(ToVenue::Price(_)) => 1,
+                _ => 0,
+            };
+            counter.update(|count| count + item_count);
+            true
+        });
+        fixture.wait_for_reply(call_id).unwrap();
+        let venue = (!is_price_request).then(|| fixture.wait_for_settlement("a", DEALERS[1]).venue);
+
+        assert_eq!((plaintext_count.get(), venue), (0, (!is_price_request).then_some(1)));
+    }
+}
