@@ -113,6 +113,11 @@ impl Attempt {
         self.due_ms = Some(context.now_ms + CREDIT_TIMEOUT_MS);
     }
 
+    /// Returns whether a venue has given no outcome, so that it may still start the auction.
+    pub fn has_unresponsive_path(&self) -> bool {
+        self.paths.iter().any(|path| matches!(path.outcome, Some(AttemptOutcome::Unresponsive)))
+    }
+
     /// Returns the outcome once every path has one.
     pub fn get_outcome(&self) -> Option<AttemptOutcome> {
         let outcomes: Option<Vec<_>> = self.paths.iter().map(|path| path.outcome.as_ref()).collect();

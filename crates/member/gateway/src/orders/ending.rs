@@ -19,9 +19,14 @@ use crate::{
 
 impl Orders {
     /// Stops an open order's attempts and reports a provisional failure, unless it has failed already.
+    ///
+    /// A cancellation also revokes an unanswered attempt of an order that has failed.
     pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
         let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
         else {
+            if failure == Failure::Cancelled {
+                self.revoke_restored_attempt(context, nullifier);
+            }
             return;
         };
         // Until the gateway has caught up, a restored order may have a trade that an earlier process has reported.
@@ -29,11 +34,14 @@ impl Orders {
             order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
         }
         context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
+        self.retain_unanswered_inputs(context, nullifier);
         let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
             && (self.schedule_revocation(context, nullifier)
                 || self.revoke_restored_attempt(context, nullifier));
-        if !is_revoked {
-            self.set_phase(context, nullifier, Phase::Failed);
+        if is_revoked {
+            self.restored_inputs.holders.remove(&nullifier);
+        } else {
+            self.end_attempt(context, nullifier, Phase::Failed);
         }
         if context.complete.is_none() {
             return self.record_undated_failure(nullifier, failure);

@@ -431,6 +431,12 @@ impl Orders {
                 Phase::Signing(signing) if signing.expiry_ms <= ledger_time_ms => {
                     self.retry_order(context, nullifier, 0)
                 }
+                Phase::Failed
+                    if order.history.unanswered_expiry_ms <= ledger_time_ms
+                        && self.restored_inputs.holders.contains(&nullifier) =>
+                {
+                    self.set_phase(context, nullifier, Phase::Failed)
+                }
                 _ => {}
             }
         }
@@ -481,14 +487,20 @@ impl Orders {
         let Some(limits) = limits.ok().filter(|_| order.stored.attempt_count < u16::MAX) else {
             return self.fail_order(context, nullifier, Failure::Refused);
         };
+        let needs = compute_needs(&context.market, &order.stored.order, &limits);
         if self.restored_inputs.holders.remove(&nullifier)
-            && limits == order.limits
             && context.accounts[order.account].get_funds().are_on_ledger(&order.inputs)
+            && (limits == order.limits
+                || (context.accounts.update_allocator(order.account)).restore_reservation(
+                    Holder::Order(nullifier),
+                    &needs,
+                    &order.inputs,
+                ))
         {
+            order.limits = limits;
             let inputs = order.inputs.clone();
             return self.start_attempt(context, nullifier, &inputs);
         }
-        let needs = compute_needs(&context.market, &order.stored.order, &limits);
         (order.phase, order.limits) = (Phase::Reserving(context.now_ms), limits);
         self.admission.add_note_waiter(context.now_ms, order.account, nullifier);
         let allocator = context.accounts.update_allocator(order.account);
@@ -501,6 +513,7 @@ impl Orders {
     fn set_phase(&mut self, context: &mut Context, nullifier: Nullifier, phase: Phase) {
         let Some(order) = self.orders.get(&nullifier) else { return };
         context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
+        self.restored_inputs.holders.remove(&nullifier);
         self.replace_phase(nullifier, phase);
     }
 

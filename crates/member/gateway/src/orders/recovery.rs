@@ -1,6 +1,9 @@
 //! Gives each restored order the notes of its latest attempt, which may still be on its way to the ledger.
 //!
 //! If another order took them, the ledger would refuse one of the two, and its dealer would count that against the client.
+//!
+//! An order also keeps the notes of an attempt that a venue has left unanswered. Its later attempts spend the same notes,
+//! so one payment revokes all of them.
 
 use std::collections::HashSet;
 
@@ -17,7 +20,7 @@ pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
 pub(super) struct RestoredInputs {
     /// From the log, oldest first. Empty once the gateway has caught up.
     attempts: Vec<AttemptInputs>,
-    /// The orders that hold such notes for their next attempt.
+    /// The orders that hold such notes for their next attempt, or for a revocation.
     pub holders: HashSet<Nullifier>,
 }
 
@@ -47,8 +50,11 @@ impl Orders {
         for (nullifier, inputs) in std::mem::take(&mut self.restored_inputs.attempts).into_iter().rev() {
             if let Some(order) = self.orders.get_mut(&nullifier)
                 && (matches!(order.phase, Phase::Restored)
-                    || (order.stored.failure == Some(Failure::Cancelled)
-                        && order.stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()))
+                    || (order.stored.failure.is_some_and(|failure| {
+                        failure == Failure::Cancelled
+                            || order.stored.attempt_count > 1
+                            || order.stored.order.path_count > 1
+                    }) && order.stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()))
                 && !self.restored_inputs.holders.contains(&nullifier)
                 && let Ok(limits) = validate_hosted_order(context, order.account, &order.stored.order)
             {
@@ -57,15 +63,46 @@ impl Orders {
                 if allocator.restore_reservation(Holder::Order(nullifier), &needs, &inputs) {
                     (order.limits, order.inputs) = (limits, inputs);
                     self.restored_inputs.holders.insert(nullifier);
-                    if order.stored.failure.is_some() {
-                        self.revoke_restored_attempt(context, nullifier);
+                    let is_kill_switch_on = context.accounts[order.account].controls.is_kill_switch_on;
+                    match order.stored.failure {
+                        None => {}
+                        Some(failure) if failure == Failure::Cancelled || is_kill_switch_on => {
+                            self.revoke_restored_attempt(context, nullifier);
+                        }
+                        // The log does not show whether a venue has answered each attempt.
+                        Some(_) => {
+                            order.history.unanswered_expiry_ms = order.stored.lifetime.lease_end_ms;
+                            self.expiries.insert((order.history.unanswered_expiry_ms, nullifier));
+                        }
                     }
                 }
             }
         }
     }
 
-    /// Returns whether the order holds the notes of an earlier process's attempt, which is then revoked.
+    /// Like [`Self::set_phase`], but keeps the notes while an unanswered attempt can spend them.
+    pub(super) fn end_attempt(&mut self, context: &mut Context, nullifier: Nullifier, phase: Phase) {
+        if self.retain_unanswered_inputs(context, nullifier) {
+            self.replace_phase(nullifier, phase);
+        } else {
+            self.set_phase(context, nullifier, phase);
+        }
+    }
+
+    /// Returns whether the order holds notes that an unanswered attempt can spend. If so, it becomes one of the holders.
+    pub(super) fn retain_unanswered_inputs(&mut self, context: &Context, nullifier: Nullifier) -> bool {
+        let holders = &mut self.restored_inputs.holders;
+        let is_holder = self.orders.get(&nullifier).is_some_and(|order| {
+            order.history.unanswered_expiry_ms
+                > context.complete.map_or(0, |complete| complete.ledger_time_ms)
+                && (matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_) | Phase::Unmatched(..))
+                    || holders.contains(&nullifier))
+        });
+        holders.extend(is_holder.then_some(nullifier));
+        is_holder
+    }
+
+    /// Returns whether the order holds the notes of an earlier attempt, which is then revoked.
     pub(super) fn revoke_restored_attempt(&mut self, context: &Context, nullifier: Nullifier) -> bool {
         self.restored_inputs.holders.remove(&nullifier)
             && self.orders[&nullifier].stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()

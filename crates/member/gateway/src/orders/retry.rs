@@ -39,6 +39,8 @@ pub(super) struct RetryHistory {
     pub is_unfunded: bool,
     /// Whether the latest attempt spent the output of a split that the ledger had yet to execute.
     pub has_expected_inputs: bool,
+    /// The ledger time until which an attempt that a venue has left unanswered can trade.
+    pub unanswered_expiry_ms: u64,
     /// The date bound of the latest attempt with a no-match result.
     pub date_bound: Option<DateBound>,
     /// The dealer whose notes the ledger has refused last, and the number of the attempt that repeats its quote.
@@ -214,6 +216,10 @@ impl Orders {
         else {
             return;
         };
+        if attempt.has_unresponsive_path() {
+            history.unanswered_expiry_ms =
+                history.unanswered_expiry_ms.max(attempt.order.get_authorization().expiry_ms);
+        }
         match outcome {
             AttemptOutcome::Unmatched { no_match_reason: Unmatched::PathDeclined, .. } => {
                 history.is_single_path = true
@@ -263,10 +269,10 @@ impl Orders {
     /// Queues the order for another attempt after `delay_ms`.
     pub(super) fn retry_order(&mut self, context: &mut Context, nullifier: Nullifier, delay_ms: u64) {
         if delay_ms == 0 {
-            self.set_phase(context, nullifier, Phase::Queued);
+            self.end_attempt(context, nullifier, Phase::Queued);
             self.admission.push_retry(nullifier);
         } else {
-            self.set_phase(context, nullifier, Phase::Delayed(context.now_ms + delay_ms));
+            self.end_attempt(context, nullifier, Phase::Delayed(context.now_ms + delay_ms));
         }
         if let Some(order) = self.orders.get_mut(&nullifier) {
             order.report_state(context, nullifier, OrderState::Open);

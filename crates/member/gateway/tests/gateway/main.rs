@@ -29,6 +29,7 @@ mod restarts;
 mod rule_adoption;
 mod shares;
 mod spoiled_attempts;
+mod unanswered_attempts;
 mod venue_faults;
 mod venue_lists;
 mod watcher;
