@@ -71,6 +71,7 @@ pub(crate) enum Purpose {
         request_id: Digest,
         quote_id: String,
         is_copy: bool,
+        expiry: Option<UtcTimestamp>,
     },
     Decline,
     Prices {

@@ -45,6 +45,8 @@ struct OpenRequest {
     quote_id: Option<String>,
     /// Whether the core has taken that quote as the request's answer.
     is_answered: bool,
+    /// The ValidUntilTime of that answer.
+    expiry: Option<UtcTimestamp>,
 }
 
 #[derive(Default)]
@@ -72,7 +74,10 @@ impl Member {
             let price_lifetime_ms = if request.is_price_request { MAX_PRICE_LIFETIME_MS } else { 0 };
             let end_ms = now_ms + context.market.quote_timeout_ms + price_lifetime_ms + OUTCOME_TIMEOUT_MS;
             arrivals.push_back((end_ms, request.request_id));
-            open.insert(request.request_id, OpenRequest { request, quote_id: None, is_answered: false });
+            open.insert(
+                request.request_id,
+                OpenRequest { request, quote_id: None, is_answered: false, expiry: None },
+            );
         } else if context.is_reconnection_period {
             undelivered.push(request);
         }
@@ -101,12 +106,13 @@ impl Member {
         };
         match decode_quote(context, &self.identity.member, &open.request, message) {
             Ok(NewQuote { prices, lifetime_ms }) => {
+                let expiry = message.find_timestamp(tag::VALID_UNTIL_TIME)?;
                 open.quote_id.get_or_insert_with(|| quote_id.to_owned());
                 let (member, request_id) = (self.identity.member.clone(), open.request.request_id);
                 let call = Call::Quote { member, request_id, prices, lifetime_ms };
                 self.start_call(
                     context,
-                    Purpose::Quote { request_id, quote_id: quote_id.to_owned(), is_copy },
+                    Purpose::Quote { request_id, quote_id: quote_id.to_owned(), is_copy, expiry },
                     call,
                 );
             }
@@ -142,16 +148,17 @@ impl Member {
         request_id: Digest,
         quote_id: &str,
         is_copy: bool,
+        expiry: Option<UtcTimestamp>,
         mut reply: Result<Reply, ApiError>,
     ) {
         match (self.requests.open.get_mut(&request_id), &reply) {
             // After a timeout the quote may be live, so it is not reported as refused.
             (_, Err(ApiError { code: ErrorCode::Timeout, .. })) => return,
             (Some(open), Ok(_)) if !open.is_answered => {
-                (open.quote_id, open.is_answered) = (Some(quote_id.to_owned()), true)
+                (open.quote_id, open.is_answered, open.expiry) = (Some(quote_id.to_owned()), true, expiry)
             }
             // The core compares only the prices, so it takes another quote for a copy of the first.
-            (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) => {
+            (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) || open.expiry != expiry => {
                 reply = Err(ApiError::new(ErrorCode::Conflict, "QuoteReqID has another answer"))
             }
             (Some(open), Err(_)) if !open.is_answered => drop(open.quote_id.take_if(|id| id == quote_id)),

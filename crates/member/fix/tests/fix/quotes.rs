@@ -273,3 +273,19 @@ fn resend_the_prices_that_follow_a_logon_with_a_gap() {
 
     fixture.expect_messages(&client, &["35=8|34=2|43=Y", "35=4|34=3|36=4", "35=S|34=4|43=Y|131=P1"]);
 }
+
+#[test]
+fn refuse_a_second_quote_that_differs_only_in_its_expiry() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    let (start_ms, refusal) = (fixture.time.utc.0, ["35=AI|297=5|58=QuoteReqID has another answer"]);
+
+    for (expiry_ms, expected) in [(5_000, &[][..]), (5_000, &[]), (4_000, &refusal)] {
+        let expiry = UtcTimestamp(start_ms + expiry_ms);
+        fixture.send_message(&mut dealer, &format!("{}|62={expiry}", format_quote("Q1")));
+        fixture.expect_messages(&dealer, expected);
+        fixture.advance_time(100);
+    }
+}
