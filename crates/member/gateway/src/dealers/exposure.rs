@@ -47,6 +47,8 @@ impl Exposures {
             if is_within_cap {
                 self.lease_counts.insert(key, count + 1);
                 self.expiries.push_back((now_ms + duration_ms, key));
+            } else {
+                allocator.request_merge(now_ms, *asset, duration_ms);
             }
             is_within_cap
         });

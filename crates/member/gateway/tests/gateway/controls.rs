@@ -199,6 +199,18 @@ fn reserve_nothing_for_a_client_past_its_cap() {
 }
 
 #[test]
+fn merge_the_notes_of_a_dealer_that_leases_none() {
+    let mut fixture = Fixture::new(8);
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
+    (0..4).for_each(|_| fixture.deposit_notes(BEST_DEALER, BOND_ID, &[MILLION / 200; 500]));
+    set_limits(&mut fixture, DealerLimits { max_client_reserved_percent: 0, ..Default::default() }).unwrap();
+
+    fixture.submit_order(&create_order("a", 10 * MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("a", BEST_DEALER);
+}
+
+#[test]
 fn list_failed_orders_after_a_restart() {
     let mut fixture = Fixture::new(9);
     for order_id in ["a", "b"] {

@@ -39,6 +39,11 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         LeaseId { end_ms, ticket, seed }
     }
 
+    /// Merges the surplus notes of `asset` for up to `duration_ms`, as a lease would, for an answer that leases none.
+    pub fn request_merge(&mut self, now_ms: u64, asset: AssetId, duration_ms: u64) {
+        self.update_pool(asset, |pool| pool.request_merge(now_ms + duration_ms));
+    }
+
     /// Like [`Self::request`], but the inputs start with the notes of `lease`, and are held only once they are matched.
     pub fn request_on_lease(&mut self, holder: H, needs: &[Need], lease: LeaseId) -> Result<(), Shortfall> {
         self.release(holder);
@@ -125,7 +130,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
             let reservation = self.reservations.get(&holder).filter(|_| self.is_waiting(holder));
             let Some(&Reservation { lease: Some(lease), ref parts, .. }) = reservation else { continue };
             let mut pools = parts.iter().map(|(need, _)| &self.pools[&need.asset]);
-            if pools.any(|pool| pool.find_waiting_lease(lease.ticket).is_some())
+            if pools.any(|pool| pool.is_delaying_quote(lease.ticket))
                 || self.is_waiting_for_exclusive_notes(holder)
             {
                 self.due_quotes.insert((now_ms + LEASE_POLL_MS, holder));

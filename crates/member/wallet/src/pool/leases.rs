@@ -66,6 +66,8 @@ pub(super) struct Leases {
     cursor: (u64, GroupId),
     /// The start times of the leases within [`RATE_WINDOW_MS`] of the latest, counted while the pool is busy.
     recent_times_ms: VecDeque<u64>,
+    /// Until when an answer without a lease has the surplus notes merged.
+    pub merge_end_ms: Option<u64>,
 }
 
 impl Leases {
@@ -93,7 +95,22 @@ impl<H: Copy> NotePool<H> {
         }
     }
 
-    pub fn find_waiting_lease(&self, ticket: u64) -> Option<usize> {
+    pub fn request_merge(&mut self, end_ms: u64) {
+        self.leases.merge_end_ms = Some(end_ms);
+    }
+
+    /// Returns whether the quote on lease `ticket` waits for its note, or has none and waits for a merge.
+    pub fn is_delaying_quote(&self, ticket: u64) -> bool {
+        self.find_waiting_lease(ticket).is_some()
+            || (self.leases.merge_end_ms.is_some() && !self.leases.granted.contains_key(&ticket))
+    }
+
+    pub(super) fn serve_merge_request(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) {
+        self.leases.merge_end_ms = (self.leases.merge_end_ms)
+            .filter(|end_ms| now_ms < *end_ms && self.merge_surplus_notes(MIN_BUSY_MERGE_NOTES, outcomes));
+    }
+
+    fn find_waiting_lease(&self, ticket: u64) -> Option<usize> {
         self.leases.waiting.binary_search_by_key(&ticket, |request| request.ticket).ok()
     }
 
@@ -114,7 +131,7 @@ impl<H: Copy> NotePool<H> {
             if self.has_overdue_waiter(now_ms) {
                 return Some(request.wait_end_ms);
             }
-            if self.merge_surplus_notes(&request, outcomes) {
+            if self.merge_surplus_notes(request.max_input_count, outcomes) {
                 return Some(request.wait_end_ms);
             }
             // After a slow split, a second one would outlast the quote's wait.
@@ -185,15 +202,15 @@ impl<H: Copy> NotePool<H> {
     /// Merges the smallest notes if one quote could not spend them all. Returns whether to wait for that.
     ///
     /// A busy pool keeps the notes that its next leases need, and those leases do not wait.
-    fn merge_surplus_notes(&mut self, request: &LeaseRequest, outcomes: &mut Vec<PoolOutcome<H>>) -> bool {
+    fn merge_surplus_notes(&mut self, max_input_count: usize, outcomes: &mut Vec<PoolOutcome<H>>) -> bool {
         let (free_count, is_busy) = (self.notes.get_free_count(), self.leases.open_count >= MIN_BUSY_LEASES);
         let (has_surplus, kept_count) = if is_busy {
-            let max_count = request.max_input_count.max(MIN_BUSY_MERGE_NOTES);
+            let max_count = max_input_count.max(MIN_BUSY_MERGE_NOTES);
             let demand_count = self.leases.waiting.len() + 2 * self.leases.compute_spare_count();
             let has_surplus = self.notes.get_count() > max_count && free_count > 2 * demand_count;
             (has_surplus, demand_count.max((max_count / 2).saturating_sub(self.notes.get_held_count())))
         } else {
-            (free_count >= request.max_input_count, request.max_input_count / 2)
+            (free_count >= max_input_count, max_input_count / 2)
         };
         if !has_surplus || self.split_inputs.is_some() {
             return has_surplus && !is_busy;

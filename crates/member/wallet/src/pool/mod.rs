@@ -104,7 +104,10 @@ impl<H: Copy> NotePool<H> {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.waiters.is_empty() || !self.leases.waiting.is_empty() || self.lacks_exclusive_note()
+        !self.waiters.is_empty()
+            || !self.leases.waiting.is_empty()
+            || self.leases.merge_end_ms.is_some()
+            || self.lacks_exclusive_note()
     }
 
     pub fn is_splitting(&self) -> bool {
@@ -123,6 +126,7 @@ impl<H: Copy> NotePool<H> {
     /// Serves the waiters and the leases, and returns the time at which to call again even if nothing changes.
     pub fn serve_requests(&mut self, now_ms: u64, outcomes: &mut Vec<PoolOutcome<H>>) -> Option<u64> {
         self.split_exclusive_notes(outcomes);
+        self.serve_merge_request(now_ms, outcomes);
         [self.serve_waiters(now_ms, outcomes), self.serve_leases(now_ms, outcomes)]
             .into_iter()
             .flatten()
