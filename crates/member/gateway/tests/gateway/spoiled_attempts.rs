@@ -161,6 +161,22 @@ fn deliver_submissions(fixture: &mut Fixture, submissions: Vec<Envelope>) {
     }
 }
 
+/// Reports each of the withheld `submissions` as stored, and delivers them after `delay_ms`.
+fn delay_stored_submissions(fixture: &mut Fixture, submissions: &RefCell<Vec<Envelope>>, delay_ms: u64) {
+    let mut stored_submissions = Vec::new();
+    for _ in 0..delay_ms / 10 {
+        for envelope in submissions.take() {
+            let Ok(LedgerRequest::Submit(split)) = envelope.decode() else { unreachable!() };
+            let response =
+                LedgerResponse::Submitted { digest: split.compute_digest(), status: SubmitStatus::Stored };
+            fixture.simulation.send_message(envelope.peer, Envelope::new(get_gateway(DEALERS[1]), &response));
+            stored_submissions.push(envelope);
+        }
+        fixture.run_for(10);
+    }
+    deliver_submissions(fixture, stored_submissions);
+}
+
 #[test]
 fn keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote() {
     let (mut fixture, submissions) = repeat_quote_during_split();
@@ -179,18 +195,7 @@ fn keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote(
 fn keep_the_best_dealer_if_a_slow_split_creates_the_notes_for_its_repeated_quote() {
     let (mut fixture, submissions) = repeat_quote_during_split();
 
-    let mut stored_submissions = Vec::new();
-    for _ in 0..65 {
-        for envelope in submissions.take() {
-            let Ok(LedgerRequest::Submit(split)) = envelope.decode() else { unreachable!() };
-            let response =
-                LedgerResponse::Submitted { digest: split.compute_digest(), status: SubmitStatus::Stored };
-            fixture.simulation.send_message(envelope.peer, Envelope::new(get_gateway(DEALERS[1]), &response));
-            stored_submissions.push(envelope);
-        }
-        fixture.run_for(10);
-    }
-    deliver_submissions(&mut fixture, stored_submissions);
+    delay_stored_submissions(&mut fixture, &submissions, 650);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     assert_eq!(fixture.count_refusals(), 1);

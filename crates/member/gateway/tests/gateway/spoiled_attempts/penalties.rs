@@ -253,3 +253,34 @@ fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
     fixture.wait_for_settlement("hedge", DEALERS[0]);
     assert_eq!(fixture.count_refusals(), 0);
 }
+
+#[test]
+#[should_panic(expected = "the refusal counts against the client")]
+fn refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.simulation.set_message_filter(|_, envelope| {
+        !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Revoking { .. }))
+    });
+    let order = create_slow_order(&mut fixture, "a", MILLION);
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(300);
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(3_000);
+
+    assert_eq!(fixture.count_refusals(), 0, "the refusal counts against the client");
+}
+
+#[test]
+#[should_panic(expected = "the refusal counts against the dealer")]
+fn refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds() {
+    let mut fixture = super::create_fixture(1);
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.run_until(|fixture| fixture.count_refusals() == 1);
+
+    let submissions = withhold_submissions(&mut fixture);
+    super::delay_stored_submissions(&mut fixture, &submissions, 3_500);
+    fixture.wait_for_settlement("b", DEALERS[1]);
+
+    assert_eq!(fixture.count_refusals(), 1, "the refusal counts against the dealer");
+}
