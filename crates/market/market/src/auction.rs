@@ -122,6 +122,14 @@ impl Request {
     }
 }
 
+/// Returns a key that is lowest for the best quote: a package's net cost, then the price line by line.
+fn compute_rank(order: &Order, prices: &[u64], cash: &[u64]) -> (NetCost, Vec<i128>) {
+    let sides = order.get_authorization().lines.iter().map(|line| line.assets.side);
+    let legs = sides.clone().zip(cash.iter().map(|&cash| cash.into()));
+    let prices = sides.zip(prices).map(|(side, &price)| -compute_margin(side, i128::from(price), 0));
+    (NetCost::new(legs, &order.terms.currency_values), prices.collect())
+}
+
 /// A quote within every limit of an order, with the cash of each line.
 struct PricedQuote<'a> {
     quote: &'a Quote,
@@ -143,14 +151,8 @@ impl<'a> PricedQuote<'a> {
         (is_complete && !cash.is_empty() && is_firm && is_within_limits).then_some(Self { quote, cash })
     }
 
-    /// Returns a key that is lowest for the best quote: a package's net cost, then the price line by line.
     fn compute_rank(&self, order: &Order) -> (NetCost, Vec<i128>) {
-        let sides = order.get_authorization().lines.iter().map(|line| line.assets.side);
-        let legs = sides.clone().zip(self.cash.iter().map(|&cash| cash.into()));
-        let prices = sides
-            .zip(&self.quote.terms.prices)
-            .map(|(side, &price)| -compute_margin(side, i128::from(price), 0));
-        (NetCost::new(legs, &order.terms.currency_values), prices.collect())
+        compute_rank(order, &self.quote.terms.prices, &self.cash)
     }
 
     fn is_affordable(&self, order: &Order) -> bool {
@@ -178,6 +180,17 @@ impl Auction {
     fn is_path_declined(&self) -> bool {
         self.order.get_authorization().venues.len() > 1
             && self.responses.iter().any(|response| matches!(response, Response::VenueDecline { .. }))
+    }
+
+    /// Returns whether there is a winner, and no quote at one of `other_prices` would rank before it.
+    pub fn has_winner_no_worse_than<'a>(&self, mut other_prices: impl Iterator<Item = &'a [u64]>) -> bool {
+        let order = &self.order;
+        self.rank_quotes().first().map(|winner| winner.compute_rank(order)).is_some_and(|winner_rank| {
+            other_prices.all(|prices| {
+                (order.request.compute_cash(prices))
+                    .is_none_or(|cash| winner_rank <= compute_rank(order, prices, &cash))
+            })
+        })
     }
 
     /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.

@@ -67,6 +67,19 @@ pub enum ToVenue {
     /// The client's gateway is about to spend the notes of this order. If its auction is open, the coordinator checks
     /// them again after [`REVOCATION_WAIT_MS`], and makes no match before that.
     Revoking { order_digest: Digest },
+    /// To all seven members, from the client's gateway, before the attempt itself.
+    Repeating { order_digest: Digest, cause: RepeatCause },
+}
+
+/// How an order's earlier attempts have ended, if that changes when its auction closes without a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RepeatCause {
+    /// The winning quote of the attempt `earlier_digest` has expired, so this one is too short for an extension. It is
+    /// refused as busy unless its winner is no worse than that attempt's quote of each dealer without a response.
+    ExpiredQuote { earlier_digest: Digest },
+    /// Several have waited for responses without an outcome. This one closes after the longest wait, however many
+    /// gateways have a backlog.
+    LateGateways,
 }
 
 impl Message for ToVenue {

@@ -10,7 +10,8 @@ use crate::{Date, RequestLine};
 pub const MAX_PRICE_LIFETIME_MS: u64 = 60_000;
 /// A price must be accepted this long before its expiry, so that its trade can reach the ledger.
 pub const ACCEPTANCE_MARGIN_MS: u64 = 1_000;
-/// A decision node relays this many price messages of one gateway in [`PRICE_RELAY_PERIOD_MS`], and drops the rest.
+/// A decision node relays this many requests of one gateway in [`PRICE_RELAY_PERIOD_MS`], and as many of its answers to
+/// each gateway. It drops the rest.
 pub const MAX_RELAYED_PRICE_MESSAGES: u64 = 10_000;
 pub const PRICE_RELAY_PERIOD_MS: u64 = 5_000;
 

@@ -6,7 +6,7 @@ use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Auction, Order, Response, Unmatched, check_response,
-    messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, REVOCATION_WAIT_MS, ToMember, ToVenue},
+    messages::{NO_MATCH_DELAY_PERCENT, OrderRefusal, REVOCATION_WAIT_MS, RepeatCause, ToMember, ToVenue},
 };
 use vireo_protocol::rpc::ReadResult;
 use vireo_rounds::ROUND_INTERVAL_MS;
@@ -20,12 +20,15 @@ use crate::{
     intake::BUSY_RETRY_MS,
     peer::{DealerMask, RejectReason},
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
+    repeats::Repeats,
     requests::{DealerRequests, is_awaiting_recovery},
+    store::Store,
 };
 
 pub(crate) struct Auctioneer {
     book: Book,
     requests: DealerRequests,
+    repeats: Repeats,
     funding: FundingChecks,
     round_interval_ms: u64,
 }
@@ -36,6 +39,7 @@ impl Auctioneer {
         Self {
             book: Book::new(retention_ms),
             requests: DealerRequests::default(),
+            repeats: Repeats::default(),
             funding: FundingChecks::new(retention_ms, rng),
             round_interval_ms: ROUND_INTERVAL_MS,
         }
@@ -140,6 +144,18 @@ impl Auctioneer {
                 tracked.funding = FundingState::Unchecked;
             }
             self.update_timer(context.now_ms, order_digest);
+        }
+    }
+
+    pub fn record_repeat(
+        &mut self,
+        context: &Context,
+        gateway: PublicKey,
+        order_digest: Digest,
+        cause: RepeatCause,
+    ) {
+        if context.committee.is_gateway(&gateway) {
+            self.repeats.insert(context, (gateway, order_digest), cause);
         }
     }
 
@@ -274,10 +290,14 @@ impl Auctioneer {
     pub fn review_auction(
         &mut self,
         context: &mut Context,
+        store: &Store,
         verified: &VerifiedAuction,
     ) -> Result<u64, RejectReason> {
-        let deadline_ms =
-            if verified.auction.is_complete() { 0 } else { self.review_omissions(context, verified)? };
+        let VerifiedAuction { order_digest, auction, outcome, .. } = verified;
+        let deadline_ms = if auction.is_complete() { 0 } else { self.review_omissions(context, verified)? };
+        if self.repeats.requires_longer_wait(context, store, *order_digest, auction, outcome.is_ok()) {
+            return Err(RejectReason::Invalid);
+        }
         Ok(deadline_ms.max(self.funding.review_missing_note(context.now_ms, verified)?))
     }
 
@@ -294,7 +314,8 @@ impl Auctioneer {
         if !tracked.wait.has_ended && tracked.wait.deadline_ms <= context.now_ms {
             self.requests.extend_wait(context, tracked);
         }
-        let is_overloaded = tracked.wait.has_ended && self.requests.is_overloaded(context, tracked);
+        let is_overloaded =
+            tracked.wait.has_ended && self.requests.is_overloaded(context, &self.repeats, tracked);
         let (entry, deadline_ms, mut omitted_responses) =
             (tracked.entry.clone(), tracked.wait.deadline_ms, Vec::new());
         for response in &entry.auction.responses {
@@ -359,7 +380,7 @@ impl Auctioneer {
     }
 
     /// Handles the due timers, and returns the auctions that have closed.
-    pub fn close_due_auctions(&mut self, context: &mut Context) -> Vec<Digest> {
+    pub fn close_due_auctions(&mut self, context: &mut Context, store: &Store) -> Vec<Digest> {
         let (now_ms, mut closed_digests) = (context.now_ms, Vec::new());
         self.book.remove_expired(now_ms);
         while let Some(tracked) = self.book.pop_due_timer(now_ms) {
@@ -368,18 +389,27 @@ impl Auctioneer {
                 self.requests.extend_wait(context, tracked);
             }
             let order_digest = tracked.entry.order_digest;
+            let is_funded = !matches!(tracked.funding, FundingState::Missing(_) | FundingState::InvalidOrder);
             if tracked.get_state() != AuctionState::Collecting
                 || (tracked.completed_ms.is_none() && tracked.get_due_ms() > now_ms)
             {
                 self.update_timer(now_ms, &order_digest);
             } else if is_awaiting_recovery(context, tracked) {
                 self.release_auction(&order_digest);
-            } else if self.requests.is_overloaded(context, tracked) {
+            } else if self.requests.is_overloaded(context, &self.repeats, tracked) {
                 self.refuse_auction(
                     context,
                     order_digest,
                     OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS },
                 );
+            } else if self.repeats.requires_longer_wait(
+                context,
+                store,
+                order_digest,
+                &tracked.entry.auction,
+                is_funded,
+            ) {
+                self.refuse_auction(context, order_digest, OrderRefusal::Busy { retry_after_ms: 0 });
             } else if !self.funding.start_check(tracked) {
                 self.book.set_state(&order_digest, AuctionState::Proposing, None);
                 closed_digests.push(order_digest);

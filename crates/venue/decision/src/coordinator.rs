@@ -131,7 +131,10 @@ impl Coordinator {
     pub fn advance(&mut self, context: &mut Context, auctioneer: &mut Auctioneer, endorser: &mut Endorser) {
         let now_ms = context.now_ms;
         self.queue.extend(
-            auctioneer.close_due_auctions(context).into_iter().map(|order_digest| (now_ms, order_digest)),
+            auctioneer
+                .close_due_auctions(context, endorser.get_store())
+                .into_iter()
+                .map(|order_digest| (now_ms, order_digest)),
         );
         for (batch_id, signature) in endorser.take_own_endorsements() {
             self.add_signature(now_ms, context.committee.own_index, batch_id, signature);

@@ -38,6 +38,7 @@ mod notices;
 pub mod peer;
 mod pending_batch;
 mod quotas;
+mod repeats;
 mod requests;
 mod signer;
 mod signer_selector;

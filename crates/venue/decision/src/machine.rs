@@ -185,7 +185,6 @@ impl DecisionCore {
                 };
             }
             ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
-            ToVenue::Price(_) if !context.quotas.admit_price_message(context.now_ms, sender) => return,
             ToVenue::Price(message) => return relay_price(context, sender, message),
             ToVenue::Revoking { order_digest } => {
                 let closed_client = (auctioneer.find_closed_auction(&order_digest))
@@ -195,6 +194,9 @@ impl DecisionCore {
                     context.send(sender, &ToMember::Refused { order_digest, refusal: OrderRefusal::Closed });
                 }
                 return auctioneer.await_revocation(context, sender, &order_digest);
+            }
+            ToVenue::Repeating { order_digest, cause } => {
+                return auctioneer.record_repeat(context, sender, order_digest, cause);
             }
             ToVenue::Certificate(certificate) => {
                 if context.committee.get_venue().instruction_nodes.contains(&sender) {

@@ -141,6 +141,7 @@ pub(crate) fn relay_price(context: &mut Context, sender: PublicKey, message: Sig
     if context.committee.find_gateway(&message.body.sender) == Some(sender)
         && let Some(gateway) = context.committee.find_gateway(&message.body.recipient)
         && count_bytes(&message) <= MAX_PRICE_MESSAGE_BYTES
+        && context.quotas.admit_price_message(context.now_ms, sender, gateway, &message.body.content)
     {
         context.send(gateway, &ToMember::Price(message));
     }

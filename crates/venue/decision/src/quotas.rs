@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
 use vireo_market::messages::{MAX_FETCHED_DECISIONS, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue};
-use vireo_market::{MAX_RELAYED_PRICE_MESSAGES, PRICE_RELAY_PERIOD_MS};
+use vireo_market::{MAX_RELAYED_PRICE_MESSAGES, PRICE_RELAY_PERIOD_MS, PriceContent};
 use vireo_runtime::{Budget, Budgets};
 
 use crate::peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage};
@@ -19,6 +19,8 @@ const PRICE_BUDGET: Budget =
 const MESSAGE_COST: usize = 4;
 const BYTES_PER_TOKEN: usize = 256;
 const CLAIM_COST: usize = 4;
+/// The cost of an announcement that is stored for as long as an auction. It bounds their memory.
+const ANNOUNCEMENT_COST: usize = 50;
 /// The cost of asking all settlement nodes for one note.
 const TALLY_COST: usize = 50;
 /// The cost of verifying one response, signature or certificate by itself.
@@ -41,7 +43,8 @@ const MINOR_SHARE_RATIO: usize = 4;
 #[derive(Default)]
 pub(crate) struct WorkQuotas {
     work: Budgets<PublicKey>,
-    price_messages: Budgets<PublicKey>,
+    /// By sender, and for answers also by the recipient's gateway, since all gateways' requests decide their number.
+    price_messages: Budgets<(PublicKey, Option<PublicKey>)>,
 }
 
 impl WorkQuotas {
@@ -54,8 +57,15 @@ impl WorkQuotas {
         )
     }
 
-    pub fn admit_price_message(&mut self, now_ms: u64, peer: PublicKey) -> bool {
-        self.price_messages.try_spend_tokens(now_ms, peer, PRICE_BUDGET, 1)
+    pub fn admit_price_message(
+        &mut self,
+        now_ms: u64,
+        sender: PublicKey,
+        recipient: PublicKey,
+        content: &PriceContent,
+    ) -> bool {
+        let key = (sender, matches!(content, PriceContent::Answer { .. }).then_some(recipient));
+        self.price_messages.try_spend_tokens(now_ms, key, PRICE_BUDGET, 1)
     }
 
     pub fn add_cost(&mut self, now_ms: u64, peer: PublicKey, cost: usize) {
@@ -82,6 +92,7 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
             (claims.len() <= MAX_FETCHED_DECISIONS).then_some(CLAIM_COST * claims.len())
         }
         ToVenue::Revoking { .. } | ToVenue::Price(_) => Some(MESSAGE_COST),
+        ToVenue::Repeating { .. } => Some(ANNOUNCEMENT_COST),
         ToVenue::Certificate(_) => Some(VERIFICATION_COST),
     }
 }

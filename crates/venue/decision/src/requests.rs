@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vireo_crypto::PublicKey;
 use vireo_market::{
     Order, Request,
-    messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, SETTLEMENT_RESERVE_MS, ToMember},
+    messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, RepeatCause, SETTLEMENT_RESERVE_MS, ToMember},
 };
 use vireo_rounds::RoundQueues;
 
@@ -14,6 +14,7 @@ use crate::{
     context::Context,
     late_gateways::{EXTENSION_STEP_MS, GatewayPair, LateGateways, TRANSIT_MS},
     peer::{DealerMask, PeerMessage},
+    repeats::Repeats,
 };
 
 /// How long after a member's restart a silent gateway may still be recovering from the same outage.
@@ -140,9 +141,11 @@ impl DealerRequests {
     }
 
     /// Returns whether an overload delays a missing response, so that the auction must not close without it.
-    pub fn is_overloaded(&self, context: &Context, tracked: &TrackedAuction) -> bool {
+    pub fn is_overloaded(&self, context: &Context, repeats: &Repeats, tracked: &TrackedAuction) -> bool {
         list_awaited_pairs(context, tracked, DealerMask::MAX)
             .any(|(_, pair)| self.gateways.is_overloaded(context.now_ms, &pair))
+            && repeats.find_cause(context, tracked.entry.order_digest, tracked.get_order())
+                != Some(RepeatCause::LateGateways)
     }
 
     /// Repeats the open requests to a gateway that was disconnected.

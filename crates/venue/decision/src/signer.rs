@@ -253,6 +253,6 @@ fn review_auction(
     {
         return Err(RejectReason::Decided);
     }
-    let deadline_ms = auctioneer.review_auction(context, verified)?;
+    let deadline_ms = auctioneer.review_auction(context, endorser.get_store(), verified)?;
     if endorser.has_winner_lost(verified) { Err(RejectReason::Decided) } else { Ok(deadline_ms) }
 }

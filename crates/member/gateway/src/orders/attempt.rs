@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     Order, Unmatched,
-    messages::{MAX_EXTENSION_MS, OrderRefusal, SealedNotice},
+    messages::{MAX_EXTENSION_MS, OrderRefusal, RepeatCause, SealedNotice, ToVenue},
 };
 use vireo_protocol::{
     VenueId,
@@ -72,6 +72,7 @@ pub(super) struct Attempt {
     pub digest: Digest,
     /// The links to its venues send it until the attempt is dropped.
     pub order: Arc<Order>,
+    pub repeat_cause: Option<RepeatCause>,
     paths: Vec<Path>,
     pub sent_ms: u64,
     /// When a member first reported a match, and which member.
@@ -84,7 +85,13 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(digest: Digest, order: Order, coordinators: Vec<DecisionNode>, now_ms: u64) -> Self {
+    pub fn new(
+        digest: Digest,
+        order: Order,
+        repeat_cause: Option<RepeatCause>,
+        coordinators: Vec<DecisionNode>,
+        now_ms: u64,
+    ) -> Self {
         let create_path = |coordinator: DecisionNode| Path {
             venue: coordinator.venue,
             no_match_reasons: Default::default(),
@@ -96,6 +103,7 @@ impl Attempt {
         Self {
             digest,
             order: Arc::new(order),
+            repeat_cause,
             paths,
             sent_ms: now_ms,
             matched: None,
@@ -106,9 +114,16 @@ impl Attempt {
     }
 
     pub fn send_order(&mut self, context: &mut Context) {
-        self.paths
-            .iter()
-            .for_each(|path| context.venues.get_link(path.venue).submit_order(self.digest, &self.order));
+        for path in &self.paths {
+            if let Some(cause) = self.repeat_cause {
+                let members = context.configuration.venues[usize::from(path.venue)].decision_nodes;
+                context
+                    .effects
+                    .outbox
+                    .broadcast(members, &ToVenue::Repeating { order_digest: self.digest, cause });
+            }
+            context.venues.get_link(path.venue).submit_order(self.digest, &self.order);
+        }
         self.sent_ms = context.now_ms;
         self.due_ms = Some(context.now_ms + CREDIT_TIMEOUT_MS);
     }

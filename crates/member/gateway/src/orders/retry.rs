@@ -1,12 +1,12 @@
 //! Decides whether an order gets another attempt, after a venue or the ledger has ended one.
 
-use vireo_crypto::PublicKey;
-use vireo_market::Unmatched;
-use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference, rpc::CollisionQuery};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{Unmatched, messages::RepeatCause};
+use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference, VenueId, rpc::CollisionQuery};
 
 use super::{
     OpenOrder, Orders, Phase,
-    attempt::AttemptOutcome,
+    attempt::{Attempt, AttemptOutcome},
     terms::list_open_dealers,
     time_budget::{MIN_SPOILED_ATTEMPTS, compute_time_budget_ms},
 };
@@ -32,6 +32,15 @@ const IMMEDIATE_ATTEMPT_COUNT: u16 = 2;
 const BACKOFF_STEP_MS: u64 = 100;
 const MAX_BACKOFF_MS: u64 = 2_000;
 
+/// An attempt whose winning quote has expired.
+pub(super) struct ExpiredMatch {
+    pub dealer: PublicKey,
+    /// The latest attempt that was long enough to wait for every dealer.
+    order_digest: Digest,
+    /// The venues that hold the attempt's quotes.
+    pub venues: Vec<VenueId>,
+}
+
 /// What an order's earlier attempts have shown. A restart forgets it, which only costs attempts.
 #[derive(Default)]
 pub(super) struct RetryHistory {
@@ -51,9 +60,11 @@ pub(super) struct RetryHistory {
     refused_dealers: Vec<PublicKey>,
     /// When the latest of `spoiling_dealers` was added.
     spoiled_ms: u64,
-    /// The dealer whose winning quote expired in the latest attempt. If the next one asks it, it is too short for a
+    /// The latest attempt, if its winning quote expired. If the next one asks that dealer, it is too short for a
     /// venue to extend its auction, so that no rival can make that quote expire by responding late.
-    pub expired_dealer: Option<PublicKey>,
+    pub expired_match: Option<ExpiredMatch>,
+    /// The attempts that have outlasted the quote timeout without an auction's result, since a venue was last full.
+    undecided_count: u64,
     /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
     pub is_single_path: bool,
     /// The order's failure unless its last attempt, which asks all dealers, trades.
@@ -72,8 +83,21 @@ impl RetryHistory {
         }
     }
 
-    fn record_spoiled_attempt(&mut self, now_ms: u64, dealer: PublicKey, has_quote_expired: bool) {
-        self.expired_dealer = has_quote_expired.then_some(dealer);
+    fn record_spoiled_attempt(
+        &mut self,
+        now_ms: u64,
+        attempt: &Attempt,
+        dealer: PublicKey,
+        has_quote_expired: bool,
+    ) {
+        self.expired_match = has_quote_expired.then(|| ExpiredMatch {
+            dealer,
+            order_digest: match attempt.repeat_cause {
+                Some(RepeatCause::ExpiredQuote { earlier_digest }) => earlier_digest,
+                _ => attempt.digest,
+            },
+            venues: attempt.order.get_authorization().venues.clone(),
+        });
         self.refused_dealers.extend((!has_quote_expired).then_some(dealer));
         self.spoiling_dealers.push(dealer);
         self.spoiled_ms = now_ms;
@@ -81,6 +105,25 @@ impl RetryHistory {
 
     fn count_spoiled_attempts(&self, dealer: &PublicKey) -> u64 {
         self.spoiling_dealers.iter().filter(|other| *other == dealer).count() as u64
+    }
+
+    /// Returns what the venues of the next attempt are told. `expired_match` is the one that shortens it.
+    ///
+    /// Two gateways that stay late look like an overload, and must not stop an order. So it is repeated for them only
+    /// while it has the time, or while the ledger is overloaded too.
+    pub fn select_repeat_cause(
+        &self,
+        context: &Context,
+        stored: &StoredOrder,
+        expired_match: Option<&ExpiredMatch>,
+        is_ledger_overloaded: bool,
+    ) -> Option<RepeatCause> {
+        if let Some(expired) = expired_match {
+            return Some(RepeatCause::ExpiredQuote { earlier_digest: expired.order_digest });
+        }
+        let max_count =
+            if is_deadline_near(context, stored, 0) { MIN_SPOILED_ATTEMPTS } else { MAX_SPOILED_ATTEMPTS };
+        (self.undecided_count >= max_count && !is_ledger_overloaded).then_some(RepeatCause::LateGateways)
     }
 
     /// Returns the accounts of the dealers that the next attempt asks. It asks excluded ones only if no other remains.
@@ -99,8 +142,7 @@ impl RetryHistory {
             self.count_spoiled_attempts(account) < MAX_SPOILED_ATTEMPTS
                 && (refusals.has_traded(account) || (refusal_count as u64) < MIN_SPOILED_ATTEMPTS)
         };
-        let is_deadline_near = context.estimate_ledger_time_ms() + compute_time_budget_ms(context, 1)
-            > stored.lifetime.deadline_ms;
+        let is_deadline_near = is_deadline_near(context, stored, 1);
         let is_excluded = |account: &PublicKey| {
             refusals.is_excluded(context.now_ms, account)
                 || (is_deadline_near && self.count_spoiled_attempts(account) >= MIN_SPOILED_ATTEMPTS)
@@ -109,6 +151,12 @@ impl RetryHistory {
             open_dealers.filter(has_attempts_left).partition(is_excluded);
         if admitted.is_empty() { excluded } else { admitted }
     }
+}
+
+/// Returns whether the order lacks the time for `spoiled_count` spoiled attempts and a trade.
+fn is_deadline_near(context: &Context, stored: &StoredOrder, spoiled_count: u64) -> bool {
+    context.estimate_ledger_time_ms() + compute_time_budget_ms(context, spoiled_count)
+        > stored.lifetime.deadline_ms
 }
 
 fn log_exclusion(dealer: PublicKey, exclusion_ms: Option<u64>) {
@@ -139,10 +187,8 @@ impl Orders {
             // The trade that consumed the nullifier precedes this event, and would have ended an open order.
             return self.finish_order(context, nullifier, Failure::Duplicate);
         }
-        let sent_ms = match &order.phase {
-            Phase::Attempting(current) if current.order.get_authorization().attempt == attempt => {
-                current.sent_ms
-            }
+        let current = match &order.phase {
+            Phase::Attempting(current) if current.order.get_authorization().attempt == attempt => current,
             _ => return,
         };
         // Another client's trade can spend the notes of a first quote, but not the exclusive notes of a repeated one.
@@ -151,7 +197,7 @@ impl Orders {
             if order.history.repeated_quote.replace((dealer, attempt + 1)) == Some((dealer, attempt)) {
                 log_exclusion(dealer, self.dealer_refusals.record_repeated_refusal(context.now_ms, dealer));
             } else {
-                let max_age_ms = context.now_ms - sent_ms + MAX_DEALER_LAG_MS;
+                let max_age_ms = context.now_ms - current.sent_ms + MAX_DEALER_LAG_MS;
                 let query = CollisionQuery { client, height, trade_digest, max_age_ms };
                 context.ledger.query_collision(dealer, query, &mut context.effects.outbox);
             }
@@ -159,6 +205,7 @@ impl Orders {
         if matches!(refusal, Refusal::DealerInputSpent | Refusal::QuoteExpired) {
             order.history.record_spoiled_attempt(
                 context.now_ms,
+                current,
                 trade.dealer,
                 refusal == Refusal::QuoteExpired,
             );
@@ -241,6 +288,9 @@ impl Orders {
                 }
             }
             AttemptOutcome::Busy(coordinator) => {
+                // A full venue refuses an order before its auction.
+                let has_waited = context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms;
+                history.undecided_count = if has_waited { history.undecided_count + 1 } else { 0 };
                 history.busy_count += 1;
                 if history.busy_count >= MAX_BUSY_OUTCOMES {
                     context
@@ -258,10 +308,10 @@ impl Orders {
                 return self.delay_outcome(nullifier, context.now_ms + BACKOFF_STEP_MS);
             }
             AttemptOutcome::QuoteExpired(dealer) => {
-                history.record_spoiled_attempt(context.now_ms, dealer, true);
+                history.record_spoiled_attempt(context.now_ms, attempt, dealer, true);
                 return self.retry_with_remaining_dealers(context, nullifier);
             }
-            AttemptOutcome::Unresponsive => {}
+            AttemptOutcome::Unresponsive => history.undecided_count += 1,
         }
         self.schedule_retry(context, nullifier, 0);
     }

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use vireo_crypto::Digest;
-use vireo_market::{Order, messages::REQUIRED_QUOTE_MARGIN_MS, messages::SETTLEMENT_RESERVE_MS};
+use vireo_market::{
+    Order,
+    messages::{REQUIRED_QUOTE_MARGIN_MS, RepeatCause, SETTLEMENT_RESERVE_MS},
+};
 use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, UnsignedOrder, create_orders};
 use vireo_wallet::GroupId;
@@ -48,6 +51,7 @@ pub(super) struct Signing {
     pub expiry_ms: u64,
     number: u16,
     coordinators: Vec<DecisionNode>,
+    repeat_cause: Option<RepeatCause>,
     is_synced: bool,
     signed: Option<SignedAttempt>,
 }
@@ -65,7 +69,16 @@ impl Orders {
         if dealers.is_empty() {
             return self.fail_or_retry_with_all_dealers(context, nullifier, Failure::NoTrade);
         }
-        if open.history.expired_dealer.take().is_some_and(|dealer| dealers.contains(&dealer)) {
+        let expired_match =
+            open.history.expired_match.take().filter(|expired| dealers.contains(&expired.dealer));
+        let is_ledger_overloaded = self.admission.is_ledger_overloaded(context.now_ms);
+        let repeat_cause = open.history.select_repeat_cause(
+            context,
+            &open.stored,
+            expired_match.as_ref(),
+            is_ledger_overloaded,
+        );
+        if expired_match.is_some() {
             expiry_ms =
                 expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);
         }
@@ -104,6 +117,9 @@ impl Orders {
             Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
             None => context.venues.rank_venues(&client),
         };
+        if let Some(expired) = &expired_match {
+            venues.sort_by_key(|venue| !expired.venues.contains(venue));
+        }
         venues.sort_by_key(|venue| self.admission.is_venue_late(context.now_ms, *venue));
         let mut min_quote_expiry_ms =
             ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS;
@@ -153,6 +169,7 @@ impl Orders {
             expiry_ms,
             number,
             coordinators,
+            repeat_cause,
             is_synced: false,
             signed: None,
         }));
@@ -213,8 +230,14 @@ impl Orders {
         let is_synced = signing.is_synced;
         let Some(SignedAttempt { order, digest, .. }) = signing.signed.take_if(|_| is_synced) else { return };
         context.auctions.expect_notices(digest, &order.get_authorization().venues);
-        let coordinators = std::mem::take(&mut signing.coordinators);
-        *phase = Phase::Attempting(Box::new(Attempt::new(digest, order, coordinators, context.now_ms)));
+        let (coordinators, repeat_cause) = (std::mem::take(&mut signing.coordinators), signing.repeat_cause);
+        *phase = Phase::Attempting(Box::new(Attempt::new(
+            digest,
+            order,
+            repeat_cause,
+            coordinators,
+            context.now_ms,
+        )));
         self.attempts.insert(digest, nullifier);
         self.update_attempt(context, &digest, Attempt::send_order);
     }

@@ -4,11 +4,12 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
+use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
     Event, Mode, Refusal,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::BOND_ID;
+use vireo_prover::testing::{BOND_ID, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -220,4 +221,49 @@ fn count_a_quotes_lifetime_from_its_order_while_its_gateway_is_cut_off_from_the_
 #[should_panic(expected = "the best quote did not trade")]
 fn keep_the_best_quote_of_a_gateway_that_is_cut_off_from_the_ledger_for_long() {
     check_short_quote_wins_without_ledger(15_000);
+}
+
+#[test]
+fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
+    const DELAY_MS: u64 = 4_500;
+    const ORDER_COUNT: u64 = 60;
+    let mut fixture = Fixture::new(10);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 200]);
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 1_000]));
+    // The test is the gateway of `dealer-2`, which declines.
+    let (gateway, own_gateway) = (get_gateway(DEALERS[0]), get_gateway("dealer-2"));
+    let (keys, mut queue) = (derive_test_keys("dealer-2"), VecDeque::new());
+    for elapsed_ms in (0..65_000).step_by(50) {
+        if elapsed_ms % 500 == 0 && elapsed_ms / 500 < ORDER_COUNT {
+            let mut order = create_order(&(elapsed_ms / 500).to_string(), MILLION / 10, Mode::Proven);
+            order.dealers.push(parse_member("dealer-2"));
+            fixture.start_order(&order);
+        }
+        let messages = Rc::new(RefCell::new(Vec::new()));
+        let delayed_messages = messages.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
+            delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
+            !is_delayed
+        });
+        fixture.run_for(50);
+        fixture.simulation.set_message_filter(|_, _| true);
+        queue.extend(messages.take().into_iter().map(|message| (elapsed_ms + DELAY_MS, gateway, message)));
+        for envelope in fixture.simulation.take_messages(own_gateway) {
+            let Ok(ToMember::Requests(requests)) = envelope.decode() else { continue };
+            let responses = requests.iter().map(|(_, request)| {
+                let digest =
+                    request.authorization.body.compute_digest(fixture.network.configuration.get_network_id());
+                (digest, vireo_prover::create_decline(&keys, &digest))
+            });
+            let message = Envelope::new(envelope.peer, &ToVenue::Responses(responses.collect()));
+            queue.push_back((elapsed_ms + DELAY_MS, own_gateway, message));
+        }
+        while let Some((_, sender, message)) = queue.pop_front_if(|(due_ms, ..)| *due_ms <= elapsed_ms) {
+            fixture.simulation.send_message(sender, message);
+        }
+    }
+
+    assert_eq!(fixture.count_trades() as u64, ORDER_COUNT);
+    (0..ORDER_COUNT).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
 }

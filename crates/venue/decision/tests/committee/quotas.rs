@@ -1,8 +1,11 @@
 //! One gateway or coordinator runs into the bounds on a member's memory and time.
 
 use vireo_decision::peer::{PeerMessage, RejectReason};
-use vireo_market::messages::{ToMember, ToVenue};
-use vireo_prover::testing::derive_test_key;
+use vireo_market::{
+    PriceContent, PriceMessage,
+    messages::{ToMember, ToVenue},
+};
+use vireo_prover::testing::{derive_test_key, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -94,5 +97,31 @@ fn sign_a_bounded_number_of_copies_of_a_trade_for_each_coordinator() {
             |message| matches!(message, PeerMessage::Endorsement { batch_id, .. } if *batch_id == id),
         );
         assert_eq!(endorsement_count, expected, "batch_id {id}");
+    }
+}
+
+#[test]
+fn relay_a_dealers_answers_to_one_gateway_after_another_has_had_its_whole_budget() {
+    let mut fixture = Fixture::new(4);
+    let (keys, max_count) = (derive_test_keys("dealer-0"), vireo_market::MAX_RELAYED_PRICE_MESSAGES);
+    let network_id = *fixture.network.configuration.get_network_id();
+    let relayed_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = relayed_count.clone();
+    fixture.set_tamper(move |_, envelope| {
+        count.update(|count| count + u64::from(matches!(envelope.decode(), Ok(ToMember::Price(_)))));
+        true
+    });
+
+    for client in ["client-0", "client-1"] {
+        let (tag_digest, request_id) = Default::default();
+        let content = PriceContent::Answer { tag_digest, request_id, offer: None };
+        let message =
+            PriceMessage { sender: keys.get_account(), recipient: derive_test_key(client), content };
+        let message = ToVenue::Price(message.into_signed(&network_id, &keys.signing_key));
+        (0..2 * max_count).for_each(|_| fixture.send(get_gateway_key("dealer-0"), 0, &message));
+        fixture.run_for(50);
+
+        let count = relayed_count.take();
+        assert!((max_count..max_count + 200).contains(&count), "{client} got {count} answers");
     }
 }

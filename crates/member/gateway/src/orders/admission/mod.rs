@@ -40,6 +40,8 @@ const MIN_EXCESS_MATCHES: usize = 8;
 const MAX_LATE_NOTE_WAITERS: usize = 256;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
+/// How long after its matches were last late the ledger counts as overloaded. Credits hide an overload in between.
+const LEDGER_OVERLOAD_WINDOW_MS: u64 = 30_000;
 /// Credits also return with time alone.
 const CREDIT_POLL_INTERVAL_MS: u64 = 20;
 
@@ -63,6 +65,7 @@ pub(super) struct Admission {
     metered_since_ms: u64,
     /// Until this time the queue is attributed to a pause of the network, and not to an overload.
     grace_until_ms: u64,
+    ledger_overloaded_until_ms: u64,
     height: u64,
     /// When `height` arrived.
     block_ms: Option<u64>,
@@ -140,6 +143,10 @@ impl Admission {
         self.metered_until_ms = now_ms + self.period_ms;
     }
 
+    pub fn is_ledger_overloaded(&self, now_ms: u64) -> bool {
+        now_ms < self.ledger_overloaded_until_ms
+    }
+
     pub fn is_stalled(&self, now_ms: u64) -> bool {
         self.block_ms.is_none_or(|block_ms| now_ms >= block_ms + STALL_TIMEOUT_MS)
     }
@@ -155,9 +162,11 @@ impl Admission {
         }
         let excess_counts =
             self.backlogs.values().map(|backlog| backlog.count_excess_matches(now_ms, self.period_ms));
-        if excess_counts.sum::<usize>() >= MIN_EXCESS_MATCHES
-            || (self.is_stalled(now_ms) && self.height > 0 && !self.queue.is_empty())
-        {
+        let are_matches_late = excess_counts.sum::<usize>() >= MIN_EXCESS_MATCHES;
+        if are_matches_late {
+            self.ledger_overloaded_until_ms = now_ms + LEDGER_OVERLOAD_WINDOW_MS;
+        }
+        if are_matches_late || (self.is_stalled(now_ms) && self.height > 0 && !self.queue.is_empty()) {
             self.require_credits(now_ms);
         }
         if height > self.height {

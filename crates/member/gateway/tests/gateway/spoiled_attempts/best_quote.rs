@@ -4,6 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
+use vireo_market::messages::ToVenue;
 use vireo_protocol::{Mode, Side, wire::Channel};
 use vireo_prover::testing::FX_ID;
 
@@ -205,10 +206,9 @@ fn trade_on_two_paths_although_a_dealer_does_not_admit_the_client() {
     assert_eq!(fixture.auctions.last().unwrap().1.order.get_authorization().venues.len(), 2);
 }
 
-#[test]
-#[should_panic(expected = "the best quote did not trade")]
-fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one() {
-    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+/// Lets `DEALERS[0]` win with a quote that expires. The dealers then quote `later_prices`, and the gateway of
+/// `DEALERS[1]` is 1.5 s late for the second auction.
+fn repeat_auction_with_late_gateway(fixture: &mut Fixture, later_prices: [&'static str; 2]) {
     let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
     fixture
         .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
@@ -217,7 +217,7 @@ fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_live
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
     fixture.run_for(2_300);
-    fixture.prices.insert(DEALERS[0], "101");
+    fixture.prices.insert(DEALERS[0], later_prices[0]);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
     fixture.run_for(50);
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
@@ -226,8 +226,46 @@ fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_live
         event.member.as_str() == DEALERS[0] && matches!(event.kind, EventKind::Request(_))
     };
     fixture.run_until(|fixture| fixture.events.iter().any(is_repeated));
+    fixture.prices.insert(DEALERS[1], later_prices[1]);
     fixture.run_for(1_500);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+}
+
+#[test]
+fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one() {
+    // The price 200 is outside the collar, so the second auction has no winner.
+    for (venues, rival_price) in [(vec![], "101"), (vec![], "200"), (vec![0, 1], "101")] {
+        let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+        if !venues.is_empty() {
+            fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues }).unwrap();
+        }
+
+        repeat_auction_with_late_gateway(&mut fixture, [rival_price, "99.5"]);
+
+        check_best_dealer_wins(&mut fixture, "a");
+    }
+}
+
+#[test]
+fn sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    let liars = [0, 1].map(|index| get_decision_node(0, index));
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        !(liars.contains(&envelope.peer) && matches!(envelope.decode(), Ok(ToVenue::Repeating { .. })))
+    });
+
+    repeat_auction_with_late_gateway(&mut fixture, ["101", "99.5"]);
+
+    check_best_dealer_wins(&mut fixture, "a");
+}
+
+#[test]
+#[should_panic(expected = "the best quote did not trade")]
+fn keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+
+    repeat_auction_with_late_gateway(&mut fixture, ["99", "98"]);
 
     check_best_dealer_wins(&mut fixture, "a");
 }
