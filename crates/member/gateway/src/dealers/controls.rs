@@ -111,7 +111,7 @@ impl Dealers {
             if self.get_state(&digest, dealer) != Some(QuoteState::Waiting) {
                 continue;
             }
-            let start_ms = self.estimate_start_ms(context, &digest);
+            let start_ms = self.latest_block.compute_max_ledger_time_ms(context);
             let answer = self.find_answer(&digest, dealer).expect("the quote is waiting");
             let (limits, prices) = (&context.accounts[dealer].controls.limits, answer.prices.clone());
             let lifetime_ms = limits.quote_lifetime_ms.unwrap_or(u64::MAX);

@@ -10,6 +10,7 @@ mod covers;
 mod digest_index;
 mod exposure;
 mod job_queue;
+mod latest_block;
 mod outcomes;
 mod presence;
 mod prices;
@@ -26,6 +27,7 @@ use digest_index::DigestIndex;
 use exposure::Exposures;
 use foldhash::HashMap;
 use job_queue::JobQueue;
+use latest_block::LatestBlock;
 use outcomes::{EndedRequests, VenueReports};
 pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
@@ -83,7 +85,8 @@ struct Answer {
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.
     may_have_earlier_quote: bool,
-    /// Whether the dealer is not asked, since a lost part of the log may hold its final answer.
+    /// Whether the dealer is not asked, since a lost part of the log may hold its final answer, or since its quote
+    /// may expire too early to win.
     is_withheld: bool,
     /// Whether the log has synced that the request was declined or has missed its auction.
     is_closure_synced: bool,
@@ -145,8 +148,7 @@ pub(crate) struct Dealers {
     ended_requests: EndedRequests,
     /// When every quote from before this gateway started has expired. It is 0 if no account had events by then.
     recovery_end_ms: Option<u64>,
-    /// The ledger time of the latest complete block, and the local time at which it became complete.
-    latest_block_times_ms: (u64, u64),
+    latest_block: LatestBlock,
     /// The latest expiry of an order that may have been quoted before this gateway started.
     max_earlier_expiry_ms: u64,
     /// Without it, every dealer counts as connected.

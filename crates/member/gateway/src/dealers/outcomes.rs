@@ -296,9 +296,7 @@ impl Dealers {
 
     /// Frees the notes of quotes that have no outcome, and forgets the requests that have expired.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
-        if ledger_time_ms > self.latest_block_times_ms.0 {
-            self.latest_block_times_ms = (ledger_time_ms, context.now_ms);
-        }
+        self.latest_block.record_block(context, ledger_time_ms);
         self.prices.remove_expired_requests(context, ledger_time_ms);
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);

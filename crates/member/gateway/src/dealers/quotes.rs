@@ -139,7 +139,7 @@ impl Dealers {
         let start_ms = if is_accepted_price {
             context.estimate_ledger_time_ms()
         } else {
-            self.estimate_start_ms(context, &digest)
+            self.latest_block.compute_max_ledger_time_ms(context)
         };
         let expiry_ms = open.expiry_ms.min(start_ms.saturating_add(lifetime_ms));
         let cash = (open.request.compute_cash(&prices)).ok_or_else(|| {
@@ -188,16 +188,6 @@ impl Dealers {
             Err(shortfall) => self.handle_shortfall(context, &digest, dealer, shortfall),
         }
         Ok(())
-    }
-
-    /// Returns the ledger time from which the lifetime of a quote for `digest` counts.
-    ///
-    /// The estimate stalls while no block arrives. The order's expiry shows how far the ledger has got, and the local
-    /// time since the latest block bounds what a client can add.
-    pub(super) fn estimate_start_ms(&self, context: &Context, digest: &Digest) -> u64 {
-        let (block_ms, received_ms) = self.latest_block_times_ms;
-        let signed_ms = self.get_order_expiry_ms(digest).saturating_sub(context.get_attempt_lifetime_ms());
-        signed_ms.min(block_ms + (context.now_ms - received_ms)).max(context.estimate_ledger_time_ms())
     }
 
     /// Gives exclusive notes to the order's waiting quote, once for each collision of a quote for the same lines.

@@ -226,9 +226,8 @@ impl Dealers {
         {
             return send_decline(context, sender, venue, digest, dealer);
         }
-        let max_expiry_ms =
-            context.estimate_ledger_time_ms() + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
         let authorization = &request.authorization.body;
+        let max_expiry_ms = self.latest_block.compute_max_expiry_ms(context, authorization.date_bound);
         let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
         // Like a short lifetime, a narrow bound lets the client keep a match from trading.
         let has_narrow_bound = authorization.date_bound.is_some_and(|bound| is_narrow_bound(context, bound));
@@ -303,7 +302,9 @@ impl Dealers {
             if self.quote_accepted_price(context, digest, dealer) {
                 return;
             }
-            if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
+            let may_expire_early =
+                expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context));
+            if may_expire_early || (may_have_earlier_quote && context.replicas.failures.is_log_outdated) {
                 return self.withhold_request(context, digest, dealer);
             }
             self.schedule_timeout(context, digest, dealer);

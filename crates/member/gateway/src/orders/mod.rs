@@ -32,7 +32,7 @@ use lifetime::{AttemptBounds, WallClock};
 pub(crate) use recovery::AttemptInputs;
 use recovery::RestoredInputs;
 use retry::RetryHistory;
-pub(crate) use signing::{AttemptId, SignedAttempt};
+pub(crate) use signing::{AttemptId, SignedAttempt, WALL_TIME_MARGIN_MS};
 use signing::{Signing, UnsignedAttempt};
 use terms::validate_hosted_order;
 pub use terms::validate_order;

@@ -28,7 +28,7 @@ const ATTEMPTS_PER_JOB: usize = 64;
 /// How often an order that requires a date bound checks whether the gateway knows the current date.
 const DATE_POLL_INTERVAL_MS: u64 = 100;
 /// How much longer an attempt is valid on wall time than on ledger time, which slow blocks delay.
-const WALL_TIME_MARGIN_MS: u64 = 3_000;
+pub(crate) const WALL_TIME_MARGIN_MS: u64 = 3_000;
 
 /// An order's nullifier, and the number of one of its attempts.
 pub(crate) type AttemptId = (Nullifier, u16);

@@ -9,9 +9,9 @@ use vireo_protocol::{
     Event, Mode, Refusal,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::{BOND_ID, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_keys};
 
-use crate::fixture::*;
+use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
 
 /// Returns the time from the order to its settlement with `expected_dealer`.
 #[track_caller]
@@ -189,17 +189,22 @@ fn lease_no_note_of_an_extended_auction_while_others_are_free() {
     assert_eq!(fixture.count_events(is_collision), 0);
 }
 
+/// Lets no further block reach the best dealer's gateway, and runs for `outage_ms`.
+fn disconnect_best_dealer(fixture: &mut Fixture, outage_ms: u64) {
+    let gateway = get_gateway(DEALERS[1]);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway || envelope.channel != Channel::LedgerResponse
+    });
+    fixture.run_for(outage_ms);
+}
+
 fn check_short_quote_wins_without_ledger(outage_ms: u64) {
     let mut fixture = Fixture::new_funded(9);
     let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
     fixture
         .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
         .unwrap();
-    let gateway = get_gateway(DEALERS[1]);
-    fixture.simulation.set_message_filter(move |_, envelope| {
-        envelope.peer != gateway || envelope.channel != Channel::LedgerResponse
-    });
-    fixture.run_for(outage_ms);
+    disconnect_best_dealer(&mut fixture, outage_ms);
 
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
 
@@ -218,9 +223,44 @@ fn count_a_quotes_lifetime_from_its_order_while_its_gateway_is_cut_off_from_the_
 }
 
 #[test]
-#[should_panic(expected = "the best quote did not trade")]
 fn keep_the_best_quote_of_a_gateway_that_is_cut_off_from_the_ledger_for_long() {
     check_short_quote_wins_without_ledger(15_000);
+}
+
+#[test]
+fn show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1() {
+    let spec = vireo_protocol::GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+    let mut fixture = Fixture::from_genesis(9, spec, false).fund_members();
+    disconnect_best_dealer(&mut fixture, 15_000);
+
+    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[0]);
+
+    let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
+    let asked_dealers = fixture.events.iter().filter(is_request).map(|event| event.member.as_str());
+    assert_eq!(Vec::from_iter(asked_dealers), [DEALERS[0]]);
+    assert!(latency_ms < 1_000, "latency_ms {latency_ms}");
+}
+
+#[test]
+fn add_no_halt_to_the_quote_for_an_order_without_a_near_wall_time_bound() {
+    let mut fixture = Fixture::new_funded(9);
+    let asset = fixture.network.get_asset_id("USD");
+    let funding = fixture.network.create_funding(FAULTY_CLIENT, vec![(asset, 2 * MILLION)]);
+    let order = fixture.sign_order(MILLION, "100", &DEALERS[1..], &funding);
+    let halted_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
+    let expiries_ms = Rc::new(RefCell::new(Vec::new()));
+    let signed_expiries_ms = expiries_ms.clone();
+    fixture.change_quotes(DEALERS[1], move |quote| {
+        signed_expiries_ms.borrow_mut().push(quote.authorization.body.expiry_ms)
+    });
+    fixture.committee.set_halted(true);
+    fixture.run_for(8_000);
+
+    fixture.send_to_coordinator(0, &order);
+    fixture.run_until(|_| !expiries_ms.borrow().is_empty());
+
+    let lifetime_ms = expiries_ms.borrow()[0] - halted_ms;
+    assert!(lifetime_ms < 13_000, "lifetime_ms {lifetime_ms}");
 }
 
 #[test]

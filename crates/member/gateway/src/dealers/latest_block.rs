@@ -1,0 +1,56 @@
+//! Bounds a quote's expiry while no block arrives. The ledger is then either halted, or running out of reach.
+//!
+//! See `journal/bug-stalled-estimate-shortened-quote.md`.
+
+use vireo_market::messages::REQUIRED_QUOTE_MARGIN_MS;
+use vireo_protocol::DateBound;
+
+use super::requests::EXPIRY_TOLERANCE_MS;
+use crate::{context::Context, orders::WALL_TIME_MARGIN_MS};
+
+/// The times at which the latest block became complete.
+#[derive(Default)]
+pub(super) struct LatestBlock {
+    ledger_time_ms: u64,
+    wall_time_ms: u64,
+    local_time_ms: u64,
+}
+
+impl LatestBlock {
+    pub fn record_block(&mut self, context: &Context, ledger_time_ms: u64) {
+        if ledger_time_ms > self.ledger_time_ms {
+            let wall_time_ms = context.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+            *self = Self { ledger_time_ms, wall_time_ms, local_time_ms: context.now_ms };
+        }
+    }
+
+    /// Returns the current time of a ledger that has not halted. A quote's lifetime counts from it.
+    pub fn compute_max_ledger_time_ms(&self, context: &Context) -> u64 {
+        (self.ledger_time_ms + self.compute_age_ms(context)).max(context.estimate_ledger_time_ms())
+    }
+
+    /// Returns the earliest expiry of a quote that every correct client's current attempt accepts.
+    pub fn compute_min_expiry_ms(&self, context: &Context) -> u64 {
+        self.compute_max_ledger_time_ms(context) + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS
+    }
+
+    /// Returns the latest expiry of a quote for an attempt with `date_bound`.
+    ///
+    /// It assumes a running ledger only if that bound ends the attempt soon on wall time. In a halt, the client would
+    /// otherwise get an option that outlasts the halt by its duration.
+    pub fn compute_max_expiry_ms(&self, context: &Context, date_bound: Option<DateBound>) -> u64 {
+        let max_lifetime_ms = context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
+        let max_wall_time_ms =
+            self.wall_time_ms + self.compute_age_ms(context) + max_lifetime_ms + WALL_TIME_MARGIN_MS;
+        let start_ms = if date_bound.is_some_and(|bound| bound.max_wall_time_ms <= max_wall_time_ms) {
+            self.compute_max_ledger_time_ms(context)
+        } else {
+            context.estimate_ledger_time_ms()
+        };
+        start_ms + max_lifetime_ms
+    }
+
+    fn compute_age_ms(&self, context: &Context) -> u64 {
+        context.now_ms - self.local_time_ms
+    }
+}
