@@ -15,5 +15,7 @@ the match 1.5 s to reach the ledger. It waits two round trips for that answer, f
 **Cost.** Two more messages, that wait before each revocation, and repeated reads of those notes for 1 s.
 
 **Open.** A cancellation still counts if its coordinator is slow or ignores the announcement, or if the match or the revocation takes longer than its wait.
+The signers could refuse such a match, or the dealer could excuse it. A modified gateway would then announce to all but the coordinator, and learn from the closed auction whether a price is within its limit, without a penalty.
+So neither was built. `refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation` is expected to fail.
 
 **Tests.** `refuse_no_match_of_a_client_that_cancels_during_its_auctions` and `refuse_no_match_of_a_client_that_cancels_before_its_notice_arrives`.

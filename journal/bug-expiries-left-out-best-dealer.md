@@ -10,9 +10,8 @@ as a last resort: when the deadline nears, or after six. The coordinator of an e
 
 **Cost.** A short repeated attempt sends seven requests to each dealer instead of one. A new dealer can spoil one order with expiries for 7.5 s, as a known one could.
 
-**Open.** The short attempt cannot wait for a late gateway. An independent model tester used that: a rival first wins with a quote that expires in the extension, and then wins the repeat
-at a worse price while the best dealer's gateway is late again. That took a delay of one quote timeout before this fix, and now takes 0.1 s.
-`keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one` is expected to fail.
-A split that outlasts the quote timeout can still cause a second refusal, which leaves a dealer out of that order before its first trade.
+The short attempt also let [a rival beat a late gateway](bug-rival-won-a-short-repeat.md).
+
+**Open.** A split that outlasts the quote timeout can still cause a second refusal, which leaves a dealer out of that order before its first trade.
 
 **Tests.** `keep_the_shortest_lived_best_quote_if_a_rival_is_always_late` and `keep_the_best_quote_if_two_leaders_in_turn_delay_it_past_its_expiry`.

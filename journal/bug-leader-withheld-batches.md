@@ -13,6 +13,8 @@ still keep the certificate from the signers. A backup then certifies the polled 
 **Cost.** Each signer sends up to ten small messages a second. A cut-off leader stays in place, and its trades take about 200 ms longer.
 
 **Open.** A leader that withholds certificates delays its orders by about 2 s in each of its ever rarer terms. One that delays each batch by under 1.5 s is not suspended, since a gateway cannot tell it from a slow ledger.
+Signers that exchanged their signatures could assemble the certificate sooner, but the leader could still withhold its proposal until 400 ms after the quote timeout. That was not built.
+`settle_within_a_second_although_the_leader_withholds_its_certificate` is expected to fail.
 
 **Tests.** `settle_every_first_attempt_of_a_leader_that_is_cut_off_from_the_instruction_nodes`, in which 19 of 100 did without the fix, and
 `settle_every_first_attempt_of_a_leader_that_shows_its_certificates_only_to_gateways`.

@@ -8,7 +8,7 @@
 
 **Failed.** Counting a gateway as late only while it was 1 s overdue and had just sent something left 15 of 61 incomplete auctions in the test. Backups and signers ask later and less often, so they saw no backlog.
 
-**Cost.** Under overload more orders are repeated or expire. Two colluding dealers, or one beside a gateway that is really slow, can fail the orders that name them, which then lose no money.
+**Cost.** Under overload more orders are repeated or expire. Two colluding dealers, or one beside a gateway that is really slow, can [delay the orders that name them](bug-two-late-dealers-stopped-orders.md).
 It was tested on virtual time only, and a member that has seen no late answer yet still signs.
 
 **Open: one late gateway.** Until its response arrives, a paused gateway looks like a dead one, and one with a backlog like a modified one that answers all requests

@@ -13,6 +13,6 @@ one run in three still had 2%.
 
 **Cost.** A member can name 3,750 dealers at once, and 750 a second after that. A request behind a burst can return later than one quote timeout after its call.
 
-**Remains.** Several clients' gateways together can need more answers from one dealer's gateway than its relays take. Those entries are `unanswered`.
+That budget still [dropped the answers to several gateways](bug-price-answers-shared-one-budget.md).
 
 **Tests.** `answer_or_refuse_each_request_of_a_burst_to_many_dealers` and `answer_each_request_of_a_burst_that_takes_a_slow_gateway_several_quote_timeouts` in `price_requests.rs`.

@@ -11,5 +11,7 @@ answer. A quote that leaves without exclusive notes withdraws its request for th
 **Cost.** Such an auction closes later.
 
 **Remains.** If a split takes longer than that wait, the quote can still be refused and count against its dealer.
+Declining instead would cost the client the best quote, which now trades in the next attempt. Not counting the refusal would let a modified gateway fail matches for free, by withholding its split. Neither was built.
+`refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds` is expected to fail.
 
 **Test.** `refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout` in `spoiled_attempts/penalties.rs`.

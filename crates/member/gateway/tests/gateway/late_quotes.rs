@@ -2,11 +2,11 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
-use vireo_crypto::PublicKey;
+use vireo_crypto::{ProofScheme, PublicKey};
 use vireo_gateway::api::*;
 use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
-    Event, Mode, Refusal,
+    Event, GenesisSpec, Mode, Parameters, Refusal,
     wire::{Channel, Envelope},
 };
 use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_keys};
@@ -229,7 +229,8 @@ fn keep_the_best_quote_of_a_gateway_that_is_cut_off_from_the_ledger_for_long() {
 
 #[test]
 fn show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1() {
-    let spec = vireo_protocol::GenesisSpec { version: 1, ..create_genesis_spec(Default::default()) };
+    let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
+    let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
     let mut fixture = Fixture::from_genesis(9, spec, false).fund_members();
     disconnect_best_dealer(&mut fixture, 15_000);
 
@@ -263,8 +264,7 @@ fn add_no_halt_to_the_quote_for_an_order_without_a_near_wall_time_bound() {
     assert!(lifetime_ms < 13_000, "lifetime_ms {lifetime_ms}");
 }
 
-#[test]
-fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
+fn check_orders_trade_with_two_late_dealers(lifetime_ms: Option<u64>) {
     const DELAY_MS: u64 = 4_500;
     const ORDER_COUNT: u64 = 60;
     let mut fixture = Fixture::new(10);
@@ -277,7 +277,7 @@ fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
         if elapsed_ms % 500 == 0 && elapsed_ms / 500 < ORDER_COUNT {
             let mut order = create_order(&(elapsed_ms / 500).to_string(), MILLION / 10, Mode::Proven);
             order.dealers.push(parse_member("dealer-2"));
-            fixture.start_order(&order);
+            fixture.start_order(&NewOrder { lifetime_ms, ..order });
         }
         let messages = Rc::new(RefCell::new(Vec::new()));
         let delayed_messages = messages.clone();
@@ -304,6 +304,17 @@ fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
         }
     }
 
-    assert_eq!(fixture.count_trades() as u64, ORDER_COUNT);
+    assert_eq!(fixture.count_trades() as u64, ORDER_COUNT, "the late dealers have stopped orders");
     (0..ORDER_COUNT).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
+}
+
+#[test]
+fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
+    check_orders_trade_with_two_late_dealers(None);
+}
+
+#[test]
+#[should_panic(expected = "the late dealers have stopped orders")]
+fn trade_short_lived_orders_while_two_dealers_always_answer_late() {
+    check_orders_trade_with_two_late_dealers(Some(4_000));
 }
