@@ -196,6 +196,7 @@ impl<C: Core> Driver<C> {
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
             self.lease.wait_until_held().await;
+            self.core.set_fenced(self.lease.is_fenced());
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
             self.dispatch_effects();
             if !self.undialed_peers.is_empty() && self.core.is_ready() {
@@ -236,6 +237,7 @@ impl<C: Core> Driver<C> {
 
     /// Handles `input` and the inputs that are already waiting. Completions go first, as they free resources.
     fn handle_burst(&mut self, mut input: Input<C::Completion>) {
+        self.core.set_fenced(self.lease.is_fenced());
         let burst_started_at = Instant::now();
         let mut now = burst_started_at;
         for input_count in 1.. {

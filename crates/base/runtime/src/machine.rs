@@ -46,6 +46,10 @@ pub trait Core {
         LeaseRequirement::Quorum
     }
 
+    /// Tells the core, before its inputs and its [`Core::advance`], whether the driver drops the messages that need
+    /// [`LeaseRequirement::Reservation`].
+    fn set_fenced(&mut self, _is_fenced: bool) {}
+
     /// Copies the core's counts for a scrape. It must not scan anything that grows with the load.
     fn report_metrics(&self, _now_ms: u64, _report: &mut Report) {}
 }

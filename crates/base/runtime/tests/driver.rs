@@ -218,3 +218,31 @@ fn answer_callers_but_send_nothing_to_a_venue_without_the_lease() {
 
     assert_eq!(outcome.unwrap_err().to_string(), "GatewayResponse");
 }
+
+#[test]
+fn tell_a_core_without_the_lease_that_it_is_fenced() {
+    struct FencedCore;
+    impl Core for FencedCore {
+        type Completion = ();
+        fn handle_input(&mut self, _: u64, _: Input<()>, _: &mut Effects<()>) {}
+        fn advance(&mut self, _: u64, _: &mut Effects<()>) {
+            panic!("the test has ended");
+        }
+        fn get_next_deadline_ms(&self) -> Option<u64> {
+            None
+        }
+        fn is_ready(&self) -> bool {
+            true
+        }
+        fn set_fenced(&mut self, is_fenced: bool) {
+            IS_FENCED.get_or_init(|| is_fenced);
+        }
+    }
+    static IS_FENCED: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    let directory = tempfile::tempdir().unwrap();
+    let config = NodeConfig { role: vireo_runtime::Role::Gateway, ..create_node(directory.path()) };
+
+    run_node(&config, [], |_| Ok(FencedCore)).unwrap_err();
+
+    assert_eq!(IS_FENCED.get(), Some(&true));
+}

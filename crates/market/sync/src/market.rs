@@ -422,6 +422,10 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         self.core.is_ready()
     }
 
+    fn set_fenced(&mut self, is_fenced: bool) {
+        self.core.set_fenced(is_fenced);
+    }
+
     fn get_lease_requirement(envelope: &Envelope) -> vireo_runtime::LeaseRequirement {
         C::get_lease_requirement(envelope)
     }

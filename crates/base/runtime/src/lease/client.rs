@@ -104,6 +104,14 @@ impl Lease {
         }
     }
 
+    /// Returns whether the messages that need [`LeaseRequirement::Reservation`] are dropped.
+    pub fn is_fenced(&self) -> bool {
+        self.is_needed && {
+            let state = self.state.borrow();
+            state.held_until.max(state.reserved_until) <= Some(Instant::now())
+        }
+    }
+
     /// Without the lease, drops each message to a venue or a register, and each submission once the core's `ledger_height` has
     /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
     /// of a process that crashed when it lost the lease, for which a replacement waits.
@@ -119,7 +127,7 @@ impl Lease {
             self.held_height = ledger_height;
             return;
         }
-        let is_reserved = self.state.borrow().reserved_until > Some(Instant::now());
+        let is_reserved = !self.is_fenced();
         envelopes.retain(|envelope| match envelope.channel {
             Channel::ToVenue => match get_requirement(envelope) {
                 LeaseRequirement::Quorum => false,

@@ -151,6 +151,10 @@ pub(crate) struct Dealers {
     latest_block: LatestBlock,
     /// The latest expiry of an order that may have been quoted before this gateway started.
     max_earlier_expiry_ms: u64,
+    /// Whether no answer can leave, because another process may hold the gateway's lease. No request is shown then.
+    pub is_fenced: bool,
+    /// Whether `deferred_requests` has one that arrived while `is_fenced`.
+    has_fenced_requests: bool,
     /// Without it, every dealer counts as connected.
     pub presence: Option<Presence>,
 }

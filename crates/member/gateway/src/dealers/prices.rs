@@ -275,7 +275,9 @@ impl Dealers {
             .filter(|client| !client.is_suspended && sender != recipient);
         let is_live = context.complete.is_some_and(|complete| complete.ledger_time_ms < request.deadline_ms);
         let has_budget = self.forgery_budgets.has_token(now_ms, &(relay, sender), FORGERY_BUDGET);
-        let Some(client) = client.filter(|_| is_live && has_budget).map(|client| client.id.clone()) else {
+        let Some(client) =
+            client.filter(|_| is_live && has_budget && !self.is_fenced).map(|client| client.id.clone())
+        else {
             return;
         };
         if sender.verify(&request_id, &message.signature).is_err() {

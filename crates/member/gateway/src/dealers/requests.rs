@@ -132,7 +132,8 @@ impl Dealers {
         if !is_live || is_self_trade || !has_budget || !authorization.venues.contains(&venue) {
             return;
         }
-        if is_catching_up {
+        if is_catching_up || self.is_fenced {
+            self.has_fenced_requests |= self.is_fenced;
             return self.defer_request(inbound);
         }
         if self.find_answer(&digest, dealer).is_none() {
@@ -181,6 +182,12 @@ impl Dealers {
     }
 
     pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
+        if !self.is_fenced && std::mem::take(&mut self.has_fenced_requests) {
+            let ledger_time_ms = self.latest_block.compute_max_ledger_time_ms(context);
+            self.deferred_requests
+                .retain(|inbound| ledger_time_ms < inbound.request.authorization.body.expiry_ms);
+            self.handle_market_change(context);
+        }
         let Some(mut requests) = self.unverified_requests.take_due_items(context.now_ms) else { return };
         requests.sort_by_cached_key(|inbound| (inbound.digest, inbound.venue));
         self.verifying_request_count += requests.len();

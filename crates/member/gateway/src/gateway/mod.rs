@@ -432,6 +432,10 @@ impl Core for GatewayCore {
         deadlines_ms.into_iter().flatten().min()
     }
 
+    fn set_fenced(&mut self, is_fenced: bool) {
+        self.dealers.is_fenced = is_fenced;
+    }
+
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {
         match envelope.decode() {
             Ok(ToVenue::Responses(_) | ToVenue::Price(_)) => LeaseRequirement::Reservation,

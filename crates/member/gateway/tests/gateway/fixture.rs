@@ -92,6 +92,7 @@ struct PendingCall {
 pub struct Fixture {
     pub simulation: Simulation,
     pub client_gateway: NodeHandle<MarketFollower<GatewayCore>>,
+    pub best_dealer_gateway: NodeHandle<MarketFollower<GatewayCore>>,
     pub committee: MemoryCommittee,
     pub network: TestNetwork,
     /// The price that each dealer quotes for every line. A dealer without one does not answer.
@@ -221,6 +222,7 @@ impl Fixture {
                 .collect(),
             simulation,
             client_gateway: gateways[0],
+            best_dealer_gateway: gateways[2],
             committee,
             network,
             prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),

@@ -9,7 +9,8 @@ use vireo_protocol::{
     Event, GenesisSpec, Mode, Parameters, Refusal,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::{BOND_ID, create_genesis_spec, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, FX_ID, create_genesis_spec, derive_test_keys};
+use vireo_runtime::Core;
 
 use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
 
@@ -232,14 +233,39 @@ fn show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1() {
     let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
     let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
     let mut fixture = Fixture::from_genesis(9, spec, false).fund_members();
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "EUR", &[MILLION]));
     disconnect_best_dealer(&mut fixture, 15_000);
+    fixture.prices = [(DEALERS[0], "1.11"), (DEALERS[1], "1.1")].into();
+    let mut order = create_order("a", MILLION / 10, Mode::Proven);
+    order.lines[0].instrument = FX_ID.parse().unwrap();
 
-    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[0]);
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(1_000);
 
-    let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
-    let asked_dealers = fixture.events.iter().filter(is_request).map(|event| event.member.as_str());
-    assert_eq!(Vec::from_iter(asked_dealers), [DEALERS[0]]);
-    assert!(latency_ms < 1_000, "latency_ms {latency_ms}");
+    assert_eq!((list_asked_dealers(&fixture), fixture.count_trades()), (vec![DEALERS[0]], 1));
+}
+
+fn list_asked_dealers(fixture: &Fixture) -> Vec<&str> {
+    let requests = fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_)));
+    requests.map(|event| event.member.as_str()).collect()
+}
+
+#[test]
+fn show_a_request_only_once_the_gateways_lease_lets_its_quote_leave() {
+    let mut fixture = Fixture::new_funded(9);
+    let gateway = fixture.best_dealer_gateway;
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(true));
+    let order = create_order("prices", MILLION, Mode::Proven);
+    fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(500);
+    assert_eq!(list_asked_dealers(&fixture), [DEALERS[0]; 2]);
+
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(false));
+    fixture.run_for(400);
+
+    assert_eq!(fixture.count_trades(), 1);
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
 #[test]
