@@ -81,6 +81,8 @@ struct Answer {
     has_traded: bool,
     /// Whether a decision node has reported the quote as the winner.
     is_matched: bool,
+    /// When the first such report arrived.
+    matched_ms: Option<u64>,
     /// Whether the quote has lost or the ledger has refused it, so that it is sent nowhere again.
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.

@@ -14,6 +14,7 @@ use crate::{
     accounts::{AccountIndex, Holder},
     api::{OrderAlias, QuoteState},
     context::{Context, SyncAction},
+    orders::MATCH_GRACE_MS,
     venues::DecisionNode,
 };
 
@@ -118,6 +119,7 @@ impl Dealers {
             && answer.find_reports(sender.venue).is_some()
         {
             answer.is_matched = true;
+            answer.matched_ms.get_or_insert(context.now_ms);
             let node = (sender.venue, sender.index);
             if answer.trade_digests.iter().all(|(other, _)| *other != node) {
                 answer.trade_digests.push((node, trade_digest));
@@ -270,9 +272,12 @@ impl Dealers {
             {
                 continue;
             }
+            // A correct client's cancellation revokes a match that a halt or a leader has kept off the ledger for this long.
+            let is_overdue = (self.find_answer(&digest, dealer).and_then(|answer| answer.matched_ms))
+                .is_some_and(|matched_ms| context.now_ms >= matched_ms + MATCH_GRACE_MS);
             let (pair, open) = (self.get_pair(&digest, dealer), &self.requests[&digest]);
             match refusal {
-                Refusal::InputSpent => self.client_limits.record_refusal(context.now_ms, pair),
+                Refusal::InputSpent if !is_overdue => self.client_limits.record_refusal(context.now_ms, pair),
                 Refusal::DealerInputSpent => self.record_collision(context, &digest, dealer),
                 Refusal::DuplicateNullifier => {
                     let expiry_ms = open.request.authorization.body.expiry_ms;

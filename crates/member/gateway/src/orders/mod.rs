@@ -32,6 +32,7 @@ use lifetime::{AttemptBounds, WallClock};
 pub(crate) use recovery::AttemptInputs;
 use recovery::RestoredInputs;
 use retry::RetryHistory;
+pub(crate) use revocation::MATCH_GRACE_MS;
 pub(crate) use signing::{AttemptId, SignedAttempt, WALL_TIME_MARGIN_MS};
 use signing::{Signing, UnsignedAttempt};
 use terms::validate_hosted_order;

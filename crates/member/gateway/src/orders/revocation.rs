@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
-const MATCH_GRACE_MS: u64 = 1_500;
+pub(crate) const MATCH_GRACE_MS: u64 = 1_500;
 /// Bounds the wait for a coordinator's report that the auction has closed. A crash during it loses the revocation.
 const MIN_REPLY_WAIT_MS: u64 = 30;
 const MAX_REPLY_WAIT_MS: u64 = 200;

@@ -284,3 +284,22 @@ fn refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds() {
 
     assert_eq!(fixture.count_refusals(), 1, "the refusal counts against the dealer");
 }
+
+#[test]
+fn keep_quoting_to_a_client_that_cancels_its_matches_during_halts() {
+    let mut fixture = Fixture::new_funded(4);
+    for order_id in ["a", "b", "c"] {
+        let order = create_slow_order(&mut fixture, order_id, MILLION);
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(500);
+        fixture.committee.set_halted(true);
+        fixture.run_for(1_000);
+        fixture.cancel_order(order_id).unwrap();
+        fixture.run_for(2_000);
+        fixture.committee.set_halted(false);
+        fixture.run_for(3_000);
+    }
+
+    assert_eq!(fixture.count_refusals(), 3);
+    check_best_quote_wins(&mut fixture);
+}
