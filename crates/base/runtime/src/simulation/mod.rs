@@ -81,6 +81,9 @@ enum LocalEvent {
     Synced { command_count: usize },
 }
 
+/// A running process with its disk, which receives nothing until it is attached again.
+pub struct DetachedProcess(Option<Process>, Disk);
+
 type MessageFilter = Box<dyn FnMut(&PublicKey, &mut Envelope) -> bool>;
 
 /// A method panics if it is given the key of no node, or needs the core of a crashed one.
@@ -273,6 +276,25 @@ impl Simulation {
         let (inbox, wake_at_ms) = (Vec::new(), None);
         node.process =
             Some(Process { id, core, started_at_ms, inbox, wake_at_ms, is_paused: false, is_syncing: false });
+        self.run_burst(key);
+    }
+
+    /// Leaves the node crashed and with an empty log, so that a standby can start on its key.
+    pub fn detach_process(&mut self, key: PublicKey) -> DetachedProcess {
+        let node = self.get_node(key);
+        let detached = DetachedProcess(node.process.take(), std::mem::take(&mut node.disk));
+        self.crash_node(key);
+        detached
+    }
+
+    /// Crashes the standby and continues `detached`, whose jobs that were in progress never complete.
+    pub fn attach_process(&mut self, key: PublicKey, detached: DetachedProcess) {
+        self.crash_node(key);
+        let node = self.get_node(key);
+        DetachedProcess(node.process, node.disk) = detached;
+        let process = self.get_process(key);
+        (process.wake_at_ms, process.is_syncing) = (None, false);
+        self.start_sync(key);
         self.run_burst(key);
     }
 

@@ -130,6 +130,7 @@ impl GatewayCore {
     /// `get_unix_time_ms` returns the host's time, given the current `now_ms`. Without it, attempts expire on a slow committee.
     pub fn with_host_clock(mut self, get_unix_time_ms: fn(u64) -> u64) -> Self {
         self.orders.set_host_clock(get_unix_time_ms);
+        self.context.replicas.controls.host_clock = Some(get_unix_time_ms);
         self
     }
 

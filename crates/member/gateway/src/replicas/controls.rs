@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_runtime::get_max_register_bytes;
 
@@ -21,12 +22,19 @@ const REPLY_TIMEOUT_MS: u64 = 2_000;
 /// By account. It omits default controls.
 type ControlsMap = BTreeMap<PublicKey, Controls>;
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ControlsCopy {
+    /// The later of its writer's two clocks: that of the host, and that of the ledger.
+    written_unix_ms: u64,
+    controls: ControlsMap,
+}
+
 #[derive(Default)]
 enum Stage {
     #[default]
     Reading,
     /// Waits for the sync of this value's version.
-    Syncing(u64, ControlsMap),
+    Syncing(u64, ControlsCopy),
     Writing,
     Idle,
 }
@@ -47,6 +55,10 @@ pub(crate) struct ControlReplicas {
     pub(super) version: u64,
     /// The settings whose latest change no quorum has, each with the number of that change, or 0 if it is from the log.
     pub(super) unreplicated_settings: BTreeMap<(PublicKey, Setting), u64>,
+    /// The local time of this process's latest change of each setting.
+    change_times_ms: BTreeMap<(PublicKey, Setting), u64>,
+    /// Converts a local time to Unix time.
+    pub host_clock: Option<fn(u64) -> u64>,
     change_count: u64,
     /// The number of changes in the latest value.
     written_change_count: u64,
@@ -61,7 +73,7 @@ impl ControlReplicas {
 
 /// Replaces the largest limits that do not fit by the kill switch, so that their loss fails closed.
 fn truncate_controls(mut controls: ControlsMap) -> ControlsMap {
-    while count_bytes(&controls) + TAG_BYTES > get_max_register_bytes(CONTROLS_INDEX) {
+    while count_bytes(&controls) + size_of::<u64>() + TAG_BYTES > get_max_register_bytes(CONTROLS_INDEX) {
         let largest = controls.values_mut().max_by_key(|controls| count_bytes(&**controls));
         let stopped = Controls { is_kill_switch_on: true, ..Controls::default() };
         if std::mem::replace(largest.expect("the map is not empty"), stopped.clone()).limits == stopped.limits
@@ -78,6 +90,7 @@ impl Context {
         let (key, replicas) = (self.accounts[account].keys.get_account(), &mut self.replicas.controls);
         replicas.change_count += 1;
         replicas.unreplicated_settings.insert((key, setting), replicas.change_count);
+        replicas.change_times_ms.insert((key, setting), self.now_ms);
         self.log.append_change(LogRecord::ControlsSet(key, self.accounts[account].controls.clone()));
         self.log.append_change(self.replicas.create_log_record());
         self.log.request_sync();
@@ -109,10 +122,11 @@ impl Context {
         let mut changed_accounts = Vec::new();
         if self.replicas.is_restored() {
             let min_version = self.replicas.controls.version + 1;
-            for (_, version, copies) in
+            for (_, version, ControlsCopy { written_unix_ms, controls }) in
                 self.replicas.client.take_fetched_values(..=CONTROLS_INDEX, min_version)
             {
-                changed_accounts = self.adopt_controls(version, copies);
+                self.mark_unordered_changes(written_unix_ms);
+                changed_accounts = self.adopt_controls(version, controls);
             }
             self.finish_stage();
         }
@@ -126,8 +140,13 @@ impl Context {
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
             // That version is of this process's epoch, which a quorum has.
             replicas.version = self.replicas.failures.applied_version.max(replicas.version + 1);
-            replicas.stage =
-                Stage::Syncing(replicas.version, truncate_controls(self.accounts.list_controls()));
+            let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+            let copy = ControlsCopy {
+                written_unix_ms: ledger_unix_ms
+                    .max(replicas.host_clock.map_or(0, |clock| clock(self.now_ms))),
+                controls: truncate_controls(self.accounts.list_controls()),
+            };
+            replicas.stage = Stage::Syncing(replicas.version, copy);
             replicas.written_change_count = replicas.change_count;
             self.log.append_change(self.replicas.create_log_record());
             self.log.run_after_sync(SyncAction::SendControls);
@@ -156,6 +175,18 @@ impl Context {
         }
     }
 
+    /// Treats each change that may have been confirmed before `written_unix_ms` like one from the log.
+    fn mark_unordered_changes(&mut self, written_unix_ms: u64) {
+        let min_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+        let ControlReplicas { unreplicated_settings, change_times_ms, .. } = &mut self.replicas.controls;
+        for (key, number) in unreplicated_settings.iter_mut().filter(|(_, number)| **number > 0) {
+            let age_ms = self.now_ms - change_times_ms[key];
+            if age_ms >= REPLY_TIMEOUT_MS && min_unix_ms.saturating_sub(age_ms) <= written_unix_ms {
+                *number = 0;
+            }
+        }
+    }
+
     /// Takes over a later disk's controls, except for the settings that this process has replaced since.
     fn adopt_controls(&mut self, version: u64, mut copies: ControlsMap) -> Vec<AccountIndex> {
         let (replicas, mut changed_accounts) = (&mut self.replicas.controls, Vec::new());
@@ -169,7 +200,7 @@ impl Context {
                 Some(0) => copy.is_kill_switch_on |= own.is_kill_switch_on,
                 Some(_) => copy.is_kill_switch_on = own.is_kill_switch_on,
             }
-            // A change that an earlier process did not replicate may be before or after the copy, so trading stops.
+            // A change with the number 0 may be before or after the copy, so trading stops.
             match replicas.unreplicated_settings.get(&(key, Setting::Limits)) {
                 None => {}
                 Some(0) => copy.is_kill_switch_on |= copy.limits != own.limits,

@@ -255,6 +255,37 @@ fn keep_a_standbys_controls_on_a_disk_with_a_change_that_no_node_has_stored() {
 }
 
 #[test]
+fn keep_a_standbys_controls_if_a_process_with_an_earlier_change_returns() {
+    let (mut fixture, gateway) = (Fixture::new_funded(16), get_gateway(CLIENT));
+    set_disconnected(&mut fixture, true);
+    fixture.simulation.restart_node(gateway);
+    set_controls(&mut fixture, false);
+    let primary = fixture.simulation.detach_process(gateway);
+    set_disconnected(&mut fixture, false);
+    fixture.simulation.restart_node(gateway);
+    let expected = set_controls(&mut fixture, true);
+
+    fixture.simulation.attach_process(gateway, primary);
+
+    assert_eq!(fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }), Ok(expected));
+}
+
+#[test]
+fn keep_the_controls_of_a_disconnected_empty_disk_that_are_later_than_their_copy() {
+    let mut fixture = Fixture::new_funded(17);
+    set_controls(&mut fixture, true);
+    fixture.run_for(2_000);
+    set_disconnected(&mut fixture, true);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let expected = set_controls(&mut fixture, false);
+
+    set_disconnected(&mut fixture, false);
+
+    assert_eq!(fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }), Ok(expected));
+}
+
+#[test]
 fn show_no_controls_before_their_copies_have_been_read() {
     let mut fixture = Fixture::new_funded(12);
     let expected = set_controls(&mut fixture, true);
