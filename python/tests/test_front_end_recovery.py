@@ -135,6 +135,25 @@ def test_deliver_a_request_that_precedes_the_reconnection_after_a_restart(sandbo
     assert references.count(reference) == 1
 
 
+def test_cancel_an_order_during_the_catch_up_whatever_its_min_height(sandbox: Sandbox) -> None:
+    names = [node["name"] for node in sandbox.load_endpoints()["nodes"]]
+    order = {"order_id": "starting", "lines": [LINE], "dealers": ["dealer-2"], "lifetime_ms": 600_000}
+    path = "/v1/orders/starting/cancel?wait_ms=1&min_height=1000000000"
+    with ThreadPoolExecutor(2) as executor:
+        with pause_nodes(sandbox, [name for name in names if "decision" in name]):
+            call_api(sandbox, "client-1", "/v1/orders", order)
+            sandbox.kill_node(CLIENT_GATEWAY)
+        with pause_nodes(sandbox, [name for name in names if "settlement" in name]):
+            start = executor.submit(sandbox.start_network)
+            send_until_final(sandbox.get_gateway("client-1"), "/openapi.json")
+            cancellation = executor.submit(sandbox.send_request, "client-1", "POST", path)
+            wait([cancellation], timeout=3)
+        start.result()
+
+    assert get_error(cancellation.result()) == (503, "unavailable")
+    assert call_api(sandbox, "client-1", "/v1/orders/starting")["reason"] == "cancelled"
+
+
 def test_deliver_every_event_past_the_limit_on_retained_lines(sandbox: Sandbox) -> None:
     dealers = ["dealer-1", "dealer-2", *AUTOMATIC_DEALERS]
 

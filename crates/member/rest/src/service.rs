@@ -79,6 +79,10 @@ impl Service {
         }
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.readiness.is_ready()
+    }
+
     /// Returns once the market has every update that preceded the start of the gateway.
     pub async fn wait_until_ready(&self) -> Result<()> {
         (tokio::time::timeout(CALL_TIMEOUT, self.readiness.wait_until_ready()).await.map(drop))

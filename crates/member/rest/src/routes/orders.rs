@@ -10,7 +10,7 @@ use vireo_protocol::Nullifier;
 
 use super::parameters::{MAX_PAGE_ITEMS, parse_wait};
 use crate::{
-    error::{ErrorResponse, Result},
+    error::{Error, ErrorCode, ErrorResponse, Result},
     events::Subscription,
     extract::{Body, Caller, EmptyBody, Path, Query},
     model::{NewOrder, Order, Receipt},
@@ -84,10 +84,23 @@ pub(super) async fn cancel_order(
     Query(parameters): Query<OrderParameters>,
     _: EmptyBody,
 ) -> Result<Json<Order>> {
-    report_order(&caller, parameters, async {
-        Ok(caller.client.cancel_order(caller.get_member(), order_id).await?)
+    let send_cancellation =
+        async || Ok(caller.client.cancel_order(caller.get_member(), order_id.clone()).await?);
+    if caller.is_ready() {
+        return report_order(&caller, parameters, send_cancellation()).await;
+    }
+    // Both parameters wait for the catch-up, after which a restored order resumes.
+    parse_wait(parameters.wait_ms)?;
+    if let Err(error @ Error { code: ErrorCode::Unavailable, .. }) = send_cancellation().await {
+        return Err(error);
+    }
+    report_order(&caller, parameters, send_cancellation()).await.map_err(|error| match error.code {
+        // These promise that the request had no effect.
+        ErrorCode::HeightNotReached | ErrorCode::Overloaded => {
+            Error::new(ErrorCode::Unavailable, error.message)
+        }
+        _ => error,
     })
-    .await
 }
 
 /// Everything that can refuse the request runs before `call`, so that a refusal means that it had no effect.
