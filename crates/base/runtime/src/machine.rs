@@ -38,7 +38,7 @@ pub trait Core {
         None
     }
 
-    /// Returns how much of its lease a gateway needs to send `envelope` to a venue.
+    /// Returns how much of its lease a gateway needs to send `envelope` to a venue or to the ledger.
     fn get_lease_requirement(_envelope: &Envelope) -> LeaseRequirement
     where
         Self: Sized,

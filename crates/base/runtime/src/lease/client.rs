@@ -113,10 +113,10 @@ impl Lease {
     }
 
     /// Without the lease, drops each message to a venue or a register, and each submission once the core's `ledger_height` has
-    /// advanced. Earlier submissions, such as the revocation of an attempt during a halt, expire no later than those
+    /// advanced. Earlier submissions expire no later than those
     /// of a process that crashed when it lost the lease, for which a replacement waits.
     ///
-    /// `get_requirement` exempts some messages to a venue.
+    /// `get_requirement` exempts some submissions, and some messages to a venue.
     pub fn filter_envelopes(
         &mut self,
         envelopes: &mut Vec<Envelope>,
@@ -137,6 +137,7 @@ impl Lease {
             Channel::Register => false,
             Channel::LedgerRequest | Channel::AnonymousLedgerRequest if ledger_height > self.held_height => {
                 !matches!(borsh::from_slice(&envelope.payload), Ok(LedgerRequest::Submit(_)))
+                    || get_requirement(envelope) == LeaseRequirement::None
             }
             _ => true,
         });
@@ -309,6 +310,8 @@ mod tests {
         })));
         let mut is_sent = |ledger_height| {
             let mut envelopes = vec![Envelope::new(nodes[0], &request)];
+            lease.filter_envelopes(&mut envelopes, Some(ledger_height), |_| LeaseRequirement::None);
+            assert!(!envelopes.is_empty(), "an exempt submission is dropped");
             lease.filter_envelopes(&mut envelopes, Some(ledger_height), |_| LeaseRequirement::Quorum);
             !envelopes.is_empty()
         };

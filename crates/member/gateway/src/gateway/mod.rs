@@ -13,7 +13,11 @@ use vireo_market::{
     Market, PriceContent,
     messages::{ToMember, ToVenue},
 };
-use vireo_protocol::wire::{Channel, Envelope};
+use vireo_protocol::{
+    Payment, Submission, list_input_assets,
+    rpc::LedgerRequest,
+    wire::{Channel, Envelope},
+};
 use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext};
 use vireo_wallet::{Allocation, Shortfall};
 
@@ -294,9 +298,7 @@ impl GatewayCore {
             Completed::VenuesSaved { caller, account, result } => {
                 finish_saving(context, caller, account, result)
             }
-            Completed::RevocationProved(Ok(payment)) => {
-                _ = context.submit(&vireo_protocol::Submission::Payment(payment))
-            }
+            Completed::RevocationProved(Ok(payment)) => _ = context.submit(&Submission::Payment(payment)),
             Completed::RevocationProved(Err(error)) => {
                 tracing::error!(%error, "an attempt cannot be revoked")
             }
@@ -393,6 +395,18 @@ impl GatewayCore {
     }
 }
 
+/// Returns whether `envelope` holds a challenge, a defence or a revocation, none of which can undo a final answer.
+fn is_protective_submission(envelope: &Envelope) -> bool {
+    let Ok(LedgerRequest::Submit(encoded)) = borsh::from_slice(&envelope.payload) else { return false };
+    match encoded.decode() {
+        Ok(Submission::Challenges(_) | Submission::Evidence(_)) => true,
+        // A member's payment has another payee, and a split has several outputs of one asset.
+        Ok(Submission::Payment(Payment { body, .. })) => matches!(&body.payouts[..], [payout]
+            if payout.owner == body.sender && payout.outputs.len() == list_input_assets(&body.inputs).len()),
+        _ => false,
+    }
+}
+
 impl Core for GatewayCore {
     type Completion = Completion;
 
@@ -442,6 +456,7 @@ impl Core for GatewayCore {
             Ok(ToVenue::Responses(_) | ToVenue::Price(_)) => LeaseRequirement::Reservation,
             // The watcher challenges a claim whose decision it cannot fetch.
             Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
+            Err(_) if is_protective_submission(envelope) => LeaseRequirement::None,
             _ => LeaseRequirement::Quorum,
         }
     }

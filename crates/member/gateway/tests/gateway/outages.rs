@@ -218,3 +218,47 @@ fn repeat_a_defence_that_no_settlement_node_received_during_a_long_halt() {
 
     assert!(fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
 }
+
+#[test]
+fn require_no_lease_for_a_revocation_a_challenge_or_a_defence() {
+    use vireo_runtime::{Core, LeaseRequirement};
+
+    let check_submissions = |fixture: &mut Fixture, member, expected, run: &dyn Fn(&mut Fixture)| {
+        let (sender, requirements) = std::sync::mpsc::channel();
+        fixture.simulation.set_message_filter(move |key, envelope| {
+            if *key == get_gateway(member) && matches!(envelope.decode(), Ok(LedgerRequest::Submit(_))) {
+                _ = sender.send(vireo_gateway::GatewayCore::get_lease_requirement(envelope));
+            }
+            true
+        });
+        run(fixture);
+        let mut requirements: Vec<_> = requirements.try_iter().collect();
+        requirements.dedup();
+        assert_eq!(requirements, [expected]);
+    };
+    let fixture = &mut Fixture::with_instruction_nodes(5).fund_members();
+    let claim = create_claim(fixture);
+    crash_venues(fixture);
+
+    check_submissions(fixture, DEALERS[0], LeaseRequirement::None, &|fixture| {
+        fixture.send_call(DEALERS[0], Call::Challenge { claims: vec![claim] }).unwrap();
+    });
+    check_submissions(fixture, CLIENT, LeaseRequirement::None, &|fixture| {
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    });
+    check_submissions(fixture, CLIENT, LeaseRequirement::None, &|fixture| {
+        fixture.submit_order(&create_long_order("b")).unwrap();
+        fixture.run_for(100);
+        fixture.cancel_order("b").unwrap();
+        fixture.wait_for_failure("b");
+    });
+    check_submissions(fixture, CLIENT, LeaseRequirement::Quorum, &|fixture| {
+        let payment = NewPayment {
+            payment_id: "p".to_owned(),
+            asset: "USD".parse().unwrap(),
+            action: PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount: 1 },
+            reference: String::new(),
+        };
+        fixture.send_call(CLIENT, Call::SubmitPayment { member: parse_member(CLIENT), payment }).unwrap();
+    });
+}
