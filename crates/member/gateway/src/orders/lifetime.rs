@@ -230,11 +230,16 @@ impl WallClock {
     /// The host's clock counts only as far as two recent intervals between blocks explain it, so a clock that is ahead has
     /// no effect on a committee at its normal rate, even after a halt.
     pub fn estimate_delay_ms(&self, now_ms: u64) -> u64 {
-        let mut intervals_ms = self.excess_intervals_ms;
-        intervals_ms.sort_unstable();
         let host_time_ms = self.host_clock.map_or(0, |get_unix_time_ms| get_unix_time_ms(now_ms));
         (host_time_ms.saturating_sub(self.estimate_time_ms(now_ms)))
-            .min(MAX_DELAY_FACTOR * intervals_ms[BLOCK_INTERVAL_COUNT - 2])
+            .min(MAX_DELAY_FACTOR * self.compute_excess_interval_ms())
+    }
+
+    /// Returns the second longest of the recent excess intervals, which a single halt does not affect.
+    pub fn compute_excess_interval_ms(&self) -> u64 {
+        let mut intervals_ms = self.excess_intervals_ms;
+        intervals_ms.sort_unstable();
+        intervals_ms[BLOCK_INTERVAL_COUNT - 2]
     }
 }
 

@@ -256,6 +256,7 @@ impl Orders {
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
         self.wall_clock.record_header(now_ms, header);
+        self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();
         if self.start_height.is_none() {
             self.start_height = Some(header.height);
             // The leases are renewed at once, since the gateway may stop again before the next block.

@@ -280,6 +280,20 @@ fn trade_on_a_committee_that_certifies_each_block_long_after_its_timestamp() {
 }
 
 #[test]
+fn treat_no_block_interval_of_a_slow_committee_as_a_stall() {
+    for offset_ms in (0..3_500).step_by(400) {
+        let mut fixture = create_fixture_with_slow_committee();
+        fixture.run_for(offset_ms);
+        for index in 0..12 {
+            fixture.start_order(&create_order(&index.to_string(), MILLION / 100, Mode::Proven));
+        }
+        fixture.run_for(45_000);
+
+        assert_eq!(fixture.count_trades(), 12, "offset_ms {offset_ms}");
+    }
+}
+
+#[test]
 fn keep_trading_on_a_slow_committee_while_orders_wait_for_credits() {
     let mut fixture = create_fixture_with_slow_committee();
     let mut trade_counts = Vec::new();

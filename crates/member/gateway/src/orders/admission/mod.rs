@@ -69,6 +69,8 @@ pub(super) struct Admission {
     height: u64,
     /// When `height` arrived.
     block_ms: Option<u64>,
+    /// How much longer than usual a slow committee takes for each block. It at most doubles [`STALL_TIMEOUT_MS`].
+    pub excess_interval_ms: u64,
 }
 
 impl Admission {
@@ -148,7 +150,8 @@ impl Admission {
     }
 
     pub fn is_stalled(&self, now_ms: u64) -> bool {
-        self.block_ms.is_none_or(|block_ms| now_ms >= block_ms + STALL_TIMEOUT_MS)
+        let timeout_ms = STALL_TIMEOUT_MS + self.excess_interval_ms.min(STALL_TIMEOUT_MS);
+        self.block_ms.is_none_or(|block_ms| now_ms >= block_ms + timeout_ms)
     }
 
     /// `height` is the ledger's, and `round_trip_ms` is the network's without any queue.
