@@ -356,6 +356,21 @@ pub fn unpack_fixture(fixture_file: &str) -> TestDirectory {
 }
 
 #[test]
+fn build_the_genesis_file_of_the_stored_network_again() {
+    let directory = unpack_fixture(FIXTURE_FILE);
+    let read_genesis = || vireo_runtime::read_json::<Value>(directory.get_path("net/genesis.json")).unwrap();
+    let stored_genesis = read_genesis();
+    // The stored plan has short windows, and lacks the key that permits them.
+    let plan_file = directory.get_path("net/plan.toml");
+    let plan = fs::read_to_string(&plan_file).unwrap();
+    fs::write(&plan_file, format!("is_test_network = true\n{plan}")).unwrap();
+
+    directory.run_vireo("ceremony build-genesis --directory net");
+
+    assert_eq!(read_genesis(), stored_genesis);
+}
+
+#[test]
 fn open_the_stored_network_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
     check_exported_files(&directory);

@@ -1,4 +1,4 @@
-//! Builds the genesis and address files. They depend only on the plan and the content of the descriptors.
+//! Builds the genesis and address files. They depend only on the plan, the descriptors and the network's first version.
 
 use std::{collections::HashMap, fs, path::Path};
 
@@ -73,7 +73,7 @@ impl NodeDescriptors {
         Ok(members.iter().map(|member| member.to_member()).collect())
     }
 
-    pub fn build_genesis(&self) -> Result<Configuration> {
+    fn build_genesis(&self, version: u32) -> Result<Configuration> {
         let plan = &self.plan;
         let list_keys = |names: &[String]| names.iter().map(|name| self.get_key(name)).collect::<Vec<_>>();
         let venue_bonds = plan.venues.iter().map(|venue| (&venue.bond_account, venue.opening_bond));
@@ -82,7 +82,7 @@ impl NodeDescriptors {
         let venues: Vec<_> =
             plan.venues.par_iter().map(|venue| assemble_venue(&self.layout, venue)).collect();
         let spec = GenesisSpec {
-            version: GENESIS_VERSION,
+            version,
             parameters: plan.parameters.clone(),
             operators: Operators { keys: list_keys(&plan.operators), threshold: plan.operator_threshold },
             settlement_nodes: std::array::from_fn(|index| self.get_key(&plan.settlement_nodes[index])),
@@ -108,9 +108,12 @@ impl NodeDescriptors {
 
     /// Writes the genesis and address files. It refuses to replace the genesis file of another network.
     pub fn write_genesis(&self) -> Result<Configuration> {
-        let (genesis, path) = (self.build_genesis()?, self.layout.get_genesis_file());
-        if path.exists() {
-            let stored_id = *read_json::<Configuration>(&path)?.get_network_id();
+        let path = self.layout.get_genesis_file();
+        let stored = path.exists().then(|| read_json::<Configuration>(&path)).transpose()?;
+        // The network id covers the version, which the plan does not state.
+        let genesis = self.build_genesis(stored.as_ref().map_or(GENESIS_VERSION, |stored| stored.version))?;
+        if let Some(stored) = stored {
+            let stored_id = *stored.get_network_id();
             let built_id = *genesis.get_network_id();
             if stored_id != built_id {
                 let reason = format!(
