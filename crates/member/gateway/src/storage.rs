@@ -35,7 +35,7 @@ use crate::{
 
 const LOG_VERSION: u32 = 5;
 /// A checkpoint of this version ends before [`CheckpointHistory::answers`].
-const NO_ANSWERS_VERSION: u32 = 4;
+const VERSION_4: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
@@ -221,7 +221,7 @@ pub(crate) fn recover_state(
         }
         // A part that follows the last complete checkpoint belongs to one that a crash has interrupted.
         if header.kind == EntryKind::Changes {
-            change_lists.push(decode_changes(header.version, body)?);
+            change_lists.push((header.version, decode_changes(header.version, body)?));
         } else if checkpoint_generation.is_some() {
             parts.push(body);
         }
@@ -231,8 +231,11 @@ pub(crate) fn recover_state(
     if checkpoint_generation.is_some() {
         restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, watcher);
     }
-    context.log.resume_log(generation, checkpoint, change_lists.iter().map(Vec::len).sum());
-    for change in change_lists.into_iter().rev().flatten() {
+    context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
+    let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);
+    let changes =
+        change_lists.into_iter().rev().flat_map(|(version, list)| std::iter::repeat(version).zip(list));
+    for (version, change) in changes {
         match change {
             LogRecord::OrderAccepted(order) => orders.restore_order(context, order),
             LogRecord::AttemptSigned { nullifier, lease_end_ms } => {
@@ -242,9 +245,13 @@ pub(crate) fn recover_state(
                 if let Some((_, stored)) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
                 {
-                    context
-                        .failures
-                        .push_order(stored.client, create_failed_order(&stored, nullifier, failure));
+                    let mut order = create_failed_order(&stored, nullifier, failure);
+                    // A checkpoint of version 3 can only count its failures, and an older backup must give the same tags. The
+                    // release that wrote version 4 has already returned the other tags in cursors.
+                    if version == version3::VERSION && !has_version_4 {
+                        order.tag = 0;
+                    }
+                    context.failures.push_order(stored.client, order);
                     context.failures.confirm_failure();
                 }
                 context.finished.insert(&nullifier, finished);
@@ -285,7 +292,7 @@ fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
     if version == version3::VERSION {
         return Ok(decode_body::<version3::Checkpoint>(body)?.into());
     }
-    if version == NO_ANSWERS_VERSION {
+    if version == VERSION_4 {
         return decode_body(&[body, &encode(&AnswerLog::default())].concat());
     }
     decode_body(body)

@@ -103,3 +103,33 @@ fn recover_the_failures_of_a_version_4_checkpoint() {
         assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["old"]);
     }
 }
+
+#[test]
+fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
+    let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let nullifier = compute_order_nullifier(&network_id, &client, &keys.viewing_key.derive_order_tag("old"));
+    let changes = (
+        3u32,
+        (0u8, client, create_terms("old"), 0u16, 0u64),
+        (1u8, nullifier, 7_000u64),
+        (2u8, nullifier, Some(1u64), 0u8, Failure::Unfunded),
+    );
+    let checkpoint = ([EMPTY_LIST; 2], vec![(client, "old", nullifier, Failure::Unfunded)], [EMPTY_LIST; 2]);
+    let changes_entry = encode(&(3u32, network_id, 0u64, 0u8, changes));
+    let version_4_entry = encode(&(4u32, network_id, 0u64, 0u8, EMPTY_LIST));
+    for (entries, expected_tag) in [
+        (vec![encode(&(3u32, network_id, 1u64, 2u8, checkpoint))], 1),
+        (vec![changes_entry.clone()], 1),
+        // The release that wrote version 4 has returned this tag in cursors.
+        (vec![changes_entry, version_4_entry], 7_000 << 18),
+    ] {
+        fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
+        fixture.simulation.restart_node(gateway);
+
+        let reply =
+            fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag: None });
+        let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
+        assert_eq!(Vec::from_iter(orders.iter().map(|order| order.tag)), [expected_tag]);
+    }
+}
