@@ -11,5 +11,8 @@ do not. `pay-coupon` refuses such a coupon with its reason.
 at the end of that time needs a pause of bond trading that earlier releases did not make, so their stored networks would pay the buyer of a trade without the coupon. Refusing the adoption
 would leave the roll under rules 1, which record no coupon at all.
 
+No choice of a record time can fix this for the present change. In that time a trade without the coupon can precede one with it, so some histories have no correct instant, and the issuer
+sees no trades by which to tell them apart. `47127f6` may have stored such a history, whose coupon its issuer has paid outside the ledger. A fix needs a third version of the rules, with that pause, which was not built.
+
 **Tests.** `stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders`. `announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2` uses a
 scheduled roll, and is expected to fail.
