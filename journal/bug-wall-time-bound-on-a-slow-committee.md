@@ -24,7 +24,8 @@ queued because 3 s without a block counted as a stall, so that timeout grows by 
 | at once, 40 s after it | not run | 2 |
 
 The fault first halts the ledger for about 30 s, until the timeouts of consensus have grown. By reading, leaders then need three samples of the
-delay, about 25 s, before they take new batches as fresh. Most orders of that first minute still expire.
+delay, about 25 s, before they take new batches as fresh. Most orders of that first minute still expire. With fewer samples, a leader that resumes after a pause would propose
+stale batches, so `take_a_new_batch_as_fresh_directly_after_a_slowdown` is expected to fail.
 
 **Rejected.** A wider margin for all, or one from the block intervals alone, would let a cancelled attempt trade later across a halt.
 

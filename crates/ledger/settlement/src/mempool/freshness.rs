@@ -105,6 +105,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a new batch is stale")]
+    fn take_a_new_batch_as_fresh_directly_after_a_slowdown() {
+        let mut clock = LedgerClock::default();
+        clock.set_slowdown(Slowdown::from_view_ms(3_500));
+        for wall_time_ms in [43_000, 46_500, 50_000] {
+            let header = Header { ledger_time_ms: 1_000, wall_time_ms, ..Header::default() };
+            clock.record_certified(wall_time_ms + 7_000, &[header]);
+        }
+
+        assert!(
+            !clock.start_freshness(0, 8_000).has_ended(1_000, 58_000),
+            "a new batch is stale after 1000 ms"
+        );
+    }
+
+    #[test]
     fn end_the_freshness_of_a_batch_on_either_clock() {
         let clock =
             LedgerClock { ledger_time_ms: 1_000, wall_time_ms: Some(50_000), ..LedgerClock::default() };
