@@ -81,3 +81,13 @@ derives from the end of the lease, which an older disk never has later.
 The gateway used to fund for the last price and add what the winner asked for, which told a client whether a dealer could deliver. It now
 funds for the limit, or with all that it holds. `unfunded` means that this was less than the cost at the reference price. With the limit as
 that threshold, a wide collar would call solvent clients unfunded.
+
+## Expiries in recorded loads
+
+A model developer traced the expired orders of three recorded loads with a quote timeout of 2 s, on a busy machine. Apart from three accepted prices, which were not traced, each had a lifetime of 4 or 6 s.
+No order with the default lifetime expired.
+
+| Load | Expired | Cause |
+| --- | --- | --- |
+| Packages of up to 128 lines, no fault | 49 | 47 never reached a dealer. In the samples of the busiest client, its other open orders had reserved 86% to 99.6% of its yen. |
+| 43 faults of nodes, and 21 of links, within the bounds | 8 and 16 | Most reached no dealer in the 1 to 3 s in which an attempt could start. Why was not traced for each. |

@@ -84,6 +84,11 @@ fn send_content(context: &mut Context, (dealer, client): Pair, content: PriceCon
     context.effects.outbox.send(relay, &ToVenue::Price(message));
 }
 
+/// The dealer may have excluded the venue since it relayed the request.
+fn is_relay_trusted(context: &Context, dealer: AccountIndex, relay: &PublicKey) -> bool {
+    context.venues.find_node(relay).is_some_and(|node| context.is_venue_trusted(dealer, node.venue))
+}
+
 fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineReason> {
     (context.is_suspended(dealer).then_some(DeclineReason::Suspended))
         .or(context.accounts[dealer].controls.is_kill_switch_on.then_some(DeclineReason::KillSwitch))
@@ -91,13 +96,10 @@ fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineRe
 
 impl ReceivedRequest {
     fn send_answer(&self, context: &mut Context, (relay, request_id): (PublicKey, Digest)) {
-        // The dealer may have excluded the venue since it relayed the request.
-        let is_trusted = context
-            .venues
-            .find_node(&relay)
-            .is_some_and(|node| context.is_venue_trusted(self.pair.0, node.venue));
         let offer = match self.state {
-            Some(QuoteState::Sent) => is_trusted.then(|| self.offer.clone()),
+            Some(QuoteState::Sent) => {
+                is_relay_trusted(context, self.pair.0, &relay).then(|| self.offer.clone())
+            }
             Some(QuoteState::Declined(_) | QuoteState::Matched) => None,
             _ => return,
         };
@@ -150,7 +152,8 @@ impl Prices {
             check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
             let (dealer, ledger_time_ms) = (received.pair.0, context.estimate_ledger_time_ms());
             let limits = &context.accounts[dealer].controls.limits;
-            let reason = (prices.is_empty().then_some(DeclineReason::Dealer))
+            let has_relay = received.relays.iter().any(|relay| is_relay_trusted(context, dealer, relay));
+            let reason = ((prices.is_empty() || !has_relay).then_some(DeclineReason::Dealer))
                 .or_else(|| find_stop_reason(context, dealer))
                 .or_else(|| find_broken_limit(limits, &lines, &prices));
             let lifetime_ms = (lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min())

@@ -361,3 +361,32 @@ fn answer_each_request_of_a_burst_that_takes_a_slow_gateway_several_quote_timeou
         assert!(report.answers.iter().all(|(_, answer)| matches!(answer, PriceAnswer::Quoted { .. })));
     }
 }
+
+#[test]
+fn decline_a_price_whose_venue_the_dealer_has_excluded_since_the_request() {
+    let mut fixture = Fixture::new_funded(12);
+    fixture.prices.clear();
+    let set_venue = |fixture: &mut Fixture, member, venue| {
+        fixture
+            .send_call(member, Call::SetVenues { member: parse_member(member), venues: vec![venue] })
+            .unwrap();
+    };
+    let find_request_id = |fixture: &Fixture| {
+        fixture.events.iter().find_map(|event| match &event.kind {
+            EventKind::Request(request) => Some(request.request_id),
+            _ => None,
+        })
+    };
+    set_venue(&mut fixture, CLIENT, 0);
+    let member = parse_member(DEALERS[1]);
+    let order = NewOrder { dealers: vec![member.clone()], ..create_order("a", MILLION, Mode::Proven) };
+    fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+    fixture.run_until(|fixture| find_request_id(fixture).is_some());
+    set_venue(&mut fixture, DEALERS[1], 1);
+
+    let (request_id, prices) =
+        (find_request_id(&fixture).unwrap(), vec![fixture.get_bond().parse_price("99.5").unwrap()]);
+    let reply = fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None });
+
+    assert_eq!(reply, Ok(Reply::Quote(QuoteState::Declined(DeclineReason::Dealer))));
+}
