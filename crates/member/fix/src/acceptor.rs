@@ -80,7 +80,7 @@ pub struct Acceptor {
     /// The members that have had an input since the last [`Acceptor::advance`].
     changed_members: BTreeSet<usize>,
     events: EventReader,
-    /// Whether the core has answered a call, which it does only once it has caught up.
+    /// Whether the core has answered a call that it answers only once it has caught up.
     has_reply: bool,
     /// The effects of the log entries that have filled up since the last [`Acceptor::advance`].
     early_effects: Effects,
@@ -185,7 +185,7 @@ impl Acceptor {
         if self.context.log.is_entry_full() {
             self.early_effects = self.advance(time);
         }
-        if !self.has_reply && matches!(input, Input::Reply(_, Ok(_))) {
+        if !self.has_reply && matches!(input, Input::Reply(_, Ok(ref reply)) if *reply != Reply::OrderHeld) {
             self.has_reply = true;
             self.set_catching_up(false);
         }

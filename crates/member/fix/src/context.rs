@@ -74,6 +74,8 @@ pub(crate) enum Purpose {
         expiry: Option<UtcTimestamp>,
     },
     Decline,
+    /// Announces an order that waits for the catch-up.
+    Hold,
     Prices {
         request_id: String,
     },

@@ -17,6 +17,7 @@ use crate::{
     api::{ApiError, Controls, ErrorCode, MembersFile, Setting},
     context::Caller,
     distributions::Entitlements,
+    held_orders::HeldOrders,
     trades::PendingTrades,
 };
 
@@ -53,6 +54,7 @@ pub(crate) struct Account {
     /// The id of the latest call with which each API key has replaced each setting.
     setting_call_ids: HashMap<(PublicKey, Setting), u64>,
     pub entitlements: Entitlements,
+    pub held_orders: HeldOrders,
 }
 
 impl Account {
@@ -68,6 +70,7 @@ impl Account {
             controls: Controls::default(),
             setting_call_ids: HashMap::new(),
             entitlements: Entitlements::default(),
+            held_orders: HeldOrders::default(),
         }
     }
 

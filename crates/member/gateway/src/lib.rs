@@ -14,6 +14,7 @@ mod failures;
 mod finished;
 pub mod front_end;
 mod gateway;
+mod held_orders;
 mod identity;
 mod ledger_clients;
 mod metrics;

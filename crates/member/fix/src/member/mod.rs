@@ -196,7 +196,7 @@ impl Member {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, expiry, reply)
             }
             Purpose::Prices { request_id } => self.report_prices(context, &request_id, reply),
-            Purpose::Decline => {}
+            Purpose::Decline | Purpose::Hold => {}
             Purpose::SessionStart => self.handle_start_page(context, reply),
             Purpose::Trades { first_sequence } => self.handle_trade_page(context, first_sequence, reply),
         }
@@ -274,7 +274,7 @@ impl Member {
     }
 }
 
-/// A check and its submission are one request.
+/// An announcement, a check and their submission are one request.
 fn count_requests(purpose: &Purpose) -> usize {
-    usize::from(!matches!(purpose, Purpose::Check { .. }))
+    usize::from(!matches!(purpose, Purpose::Check { .. } | Purpose::Hold))
 }

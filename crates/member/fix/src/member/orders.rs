@@ -281,6 +281,9 @@ impl Member {
             let (member, stored) = (self.identity.member.clone(), open.stored.value.clone());
             if is_held && stored.cancellation_id.is_none() {
                 self.orders.held.push(nullifier);
+                if let Some(order) = stored.order.clone().filter(|_| context.is_catching_up) {
+                    self.start_call(context, Purpose::Hold, Call::HoldOrder { member, order });
+                }
                 continue;
             }
             let has_expired = open.is_restored && !stored.is_within_lease(context);

@@ -32,7 +32,7 @@ pub struct ModelGateway {
     /// Replaces the accrued interest of each line.
     pub accrued: Option<i64>,
     pub requested_price: &'static str,
-    /// While it is true, no call gets a reply.
+    /// While it is true, only [`Call::HoldOrder`] gets a reply.
     pub is_catching_up: bool,
 }
 
@@ -80,7 +80,7 @@ impl ModelGateway {
 
     /// Returns `None` for a call that must wait.
     pub fn answer_call(&mut self, call: &Call) -> Option<Result<Reply, ApiError>> {
-        if self.is_catching_up {
+        if self.is_catching_up && !matches!(call, Call::HoldOrder { .. }) {
             return None;
         }
         Some(match call.clone() {
@@ -109,6 +109,7 @@ impl ModelGateway {
                 }
                 self.get_order(member, order_id)
             }
+            Call::HoldOrder { .. } => Ok(Reply::OrderHeld),
             Call::GetOrder { member, order_id } => self.get_order(member, order_id),
             Call::ListTradeUpdates { member, first_sequence } => {
                 let stream = self.streams.entry(member).or_default();

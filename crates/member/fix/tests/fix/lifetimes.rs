@@ -341,3 +341,18 @@ fn start_no_order_from_an_old_disk_once_its_failure_can_be_final() {
 
     check_old_disk(&mut fixture, log);
 }
+
+#[test]
+fn announce_an_order_that_waits_for_the_catch_up() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.gateway.is_catching_up = true;
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+
+    fixture.send_message(&mut client, &format!("{FX_ORDER}|11=A1"));
+
+    assert!(
+        matches!(fixture.calls.back(), Some((_, Call::HoldOrder { order, .. })) if order.order_id == "A1")
+    );
+}

@@ -272,6 +272,11 @@ pub enum Call {
     CheckMarket {
         min_height: u64,
     },
+    /// Announces an order that the caller submits once the gateway has caught up, so that a cancellation finds it.
+    HoldOrder {
+        member: MemberId,
+        order: NewOrder,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -346,6 +351,7 @@ pub enum Reply {
     OpenOrders(Vec<OrderStatus>),
     Prices(super::PriceReport),
     MarketChecked,
+    OrderHeld,
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

@@ -6,7 +6,7 @@ use vireo_protocol::{ChangeAction, check_count};
 use super::GatewayCore;
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
-    api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, Reply, Setting},
+    api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, NewOrder, Reply, Setting},
     context::{CallResult, Caller, Context, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
     orders::list_order_ids,
@@ -20,6 +20,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
         Call::SubmitOrder { member, .. }
         | Call::SubmitCancelledOrder { member, .. }
         | Call::CheckOrder { member, .. }
+        | Call::HoldOrder { member, .. }
         | Call::RequestPrices { member, .. }
         | Call::GetPrices { member, .. }
         | Call::AcceptPrice { member, .. }
@@ -90,6 +91,21 @@ impl GatewayCore {
         }
     }
 
+    fn submit_order(
+        &mut self,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+        is_cancelled: bool,
+    ) -> CallResult {
+        let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
+        let reply = orders.submit_order(context, reads, caller, account, order)?;
+        if context.accounts[account].held_orders.remove_order(&order_id) || is_cancelled {
+            orders.stop_order(context, account, &order_id);
+        }
+        Ok(reply)
+    }
+
     fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
         let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
         let account = authorize_call(&context.accounts, &caller.key, &call)?;
@@ -120,13 +136,21 @@ impl GatewayCore {
                 context.accounts[account].record_call(caller, Setting::KillSwitch);
                 if is_on {
                     orders.cancel_orders(context, account);
+                    context.accounts[account].held_orders.cancel_all_orders();
                 }
                 dealers.set_kill_switch(context, caller, account, is_on)
+            }
+            Call::HoldOrder { order, .. } => {
+                if account >= context.complete_account_count {
+                    context.accounts[account].held_orders.add_order(order)?;
+                }
+                Ok(Some(Reply::OrderHeld))
             }
             call if account >= context.complete_account_count => {
                 // A restored order would resume before the caller repeats its cancellation.
                 if let Call::CancelOrder { order_id, .. } = call {
                     orders.stop_order(context, account, &order_id);
+                    context.accounts[account].held_orders.cancel_order(&order_id);
                 }
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
             }
@@ -140,13 +164,8 @@ impl GatewayCore {
             }
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
-            Call::SubmitOrder { order, .. } => orders.submit_order(context, reads, caller, account, order),
-            Call::SubmitCancelledOrder { order, .. } => {
-                let order_id = order.order_id.clone();
-                let reply = orders.submit_order(context, reads, caller, account, order)?;
-                orders.stop_order(context, account, &order_id);
-                Ok(reply)
-            }
+            Call::SubmitOrder { order, .. } => self.submit_order(caller, account, order, false),
+            Call::SubmitCancelledOrder { order, .. } => self.submit_order(caller, account, order, true),
             Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
             Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {
@@ -156,6 +175,9 @@ impl GatewayCore {
                 orders.check_order_on_ledger(context, reads, caller, account, order)
             }
             Call::CancelOrder { order_id, .. } => {
+                if let Some(order) = context.accounts[account].held_orders.cancel_order(&order_id) {
+                    orders.insert_held_order(context, account, order)?;
+                }
                 orders.cancel_order(context, reads, caller, account, order_id)
             }
             Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),

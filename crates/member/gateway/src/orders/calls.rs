@@ -85,6 +85,17 @@ impl Orders {
         order: NewOrder,
     ) -> CallResult {
         self.check_new_order(context, account, &order)?;
+        self.store_order(context, account, nullifier, order);
+        report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
+    }
+
+    fn store_order(
+        &mut self,
+        context: &mut Context,
+        account: AccountIndex,
+        nullifier: Nullifier,
+        order: NewOrder,
+    ) {
         let client = context.accounts[account].keys.get_account();
         let (lifetime, bounds) =
             Lifetime::start(context, self.wall_clock.estimate_time_ms(context.now_ms), &order);
@@ -93,7 +104,29 @@ impl Orders {
         context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
         self.insert_order(account, nullifier, stored);
         self.queue_order(nullifier, bounds);
-        report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
+    }
+
+    /// Accepts an order that a front end still holds, if it is new and valid. The caller must stop it at once.
+    pub fn insert_held_order(
+        &mut self,
+        context: &mut Context,
+        account: AccountIndex,
+        order: NewOrder,
+    ) -> Result<(), ApiError> {
+        match self.check_order(context, account, &order) {
+            Ok(Some(Reply::OrderChecked { is_new: true })) => self.store_order(
+                context,
+                account,
+                compute_nullifier(context, account, &order.order_id),
+                order,
+            ),
+            // The held order is already marked as cancelled, so the call has had an effect.
+            Err(ApiError { code: ErrorCode::Overloaded, message, .. }) => {
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     pub fn cancel_order(

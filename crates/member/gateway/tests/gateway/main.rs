@@ -10,6 +10,7 @@ mod dishonest_members;
 mod distributions;
 mod faults;
 mod fixture;
+mod held_orders;
 mod hosted_members;
 mod late_quotes;
 mod lost_disks;
