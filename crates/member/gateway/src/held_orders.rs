@@ -1,4 +1,4 @@
-//! The orders that a front end holds while the gateway catches up, so that any API can cancel them.
+//! The orders that a front end holds while the gateway catches up or is overloaded, so that any API can cancel them.
 
 use std::collections::HashMap;
 
@@ -23,6 +23,10 @@ impl HeldOrders {
         }
         self.0.entry(order.order_id.clone()).or_insert(HeldOrder { order, is_cancelled: false });
         Ok(())
+    }
+
+    pub fn contains_order(&self, order_id: &str) -> bool {
+        self.0.contains_key(order_id)
     }
 
     /// Returns the order, if it is held.

@@ -61,6 +61,7 @@ pub struct NewOrder {
     pub lifetime_ms: Option<u64>,
     /// The Unix time at which a front end received the order, from which its lifetime counts. `None` for now. A new
     /// order that is older than its lifetime ends as [`super::Failure::Expired`] without an attempt. It is no term.
+    /// A caller that states it repeats a submission that fails as `Overloaded`, so the gateway counts the order as held.
     #[serde(default)]
     pub received_unix_ms: Option<u64>,
     /// The values that rank a package over several cash currencies. Empty for the market's.

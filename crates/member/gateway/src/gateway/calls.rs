@@ -99,11 +99,15 @@ impl GatewayCore {
         is_cancelled: bool,
     ) -> CallResult {
         let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
-        let reply = orders.submit_order(context, reads, caller, account, order)?;
-        if context.accounts[account].held_orders.remove_order(&order_id) || is_cancelled {
+        let result = orders.submit_order(context, reads, caller, account, order);
+        if matches!(result, Err(ApiError { code: ErrorCode::Overloaded, .. })) {
+            return result;
+        }
+        let is_cancelled = context.accounts[account].held_orders.remove_order(&order_id) || is_cancelled;
+        if is_cancelled && result.is_ok() {
             orders.stop_order(context, account, &order_id);
         }
-        Ok(reply)
+        result
     }
 
     fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {

@@ -84,7 +84,12 @@ impl Orders {
         nullifier: Nullifier,
         order: NewOrder,
     ) -> CallResult {
-        self.check_new_order(context, account, &order)?;
+        if let Err(error) = self.check_new_order(context, account, &order) {
+            if error.code == ErrorCode::Overloaded && order.received_unix_ms.is_some() {
+                context.accounts[account].held_orders.add_order(order)?;
+            }
+            return Err(error);
+        }
         self.store_order(context, account, nullifier, order);
         report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
     }
@@ -274,6 +279,10 @@ pub(crate) fn get_closed_order(
         Some(Outcome::Recorded { first_sequence, final_sequence }) => {
             reads.read_trade(context, caller, account, order_id, first_sequence, final_sequence)
         }
+        None if context.accounts[account].held_orders.contains_order(&order_id) => Err(ApiError::new(
+            ErrorCode::Unavailable,
+            format!("order_id {order_id:?} waits for its submission"),
+        )),
         None => {
             check_id("order_id", &order_id)?;
             Err(ApiError::new(ErrorCode::NotFound, format!("order_id {order_id:?} is unknown")))

@@ -1,4 +1,4 @@
-//! A front end holds an order during the catch-up, and another API cancels it.
+//! A front end holds an order during the catch-up or an overload, and another API cancels it.
 
 use vireo_gateway::api::*;
 use vireo_protocol::{Mode, wire::Envelope};
@@ -44,4 +44,41 @@ fn start_no_held_order_that_was_cancelled_during_the_catch_up() {
 
         check_cancelled_submission(fixture, &order);
     }
+}
+
+#[test]
+fn cancel_an_order_whose_submission_has_met_an_overload() {
+    let (mut fixture, member) = (Fixture::new_funded(2), parse_member(CLIENT));
+    // Without a recent outcome, a backlog counts as an outage and not as an overload.
+    fixture.submit_order(&create_order("first", MILLION / 100, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("first", DEALERS[1]);
+    fixture.events.clear();
+    fixture.set_venues_paused(true);
+    // Each needs all the client's cash, so all but one wait for notes.
+    let order_ids: Vec<_> = (0..300).map(|index| format!("waiting-{index}")).collect();
+    for order_id in &order_ids {
+        fixture.start_order(&create_order(order_id, 10 * MILLION, Mode::Proven));
+    }
+    fixture.run_for(2_000);
+    let order = NewOrder { received_unix_ms: Some(u64::MAX), ..create_order("a", MILLION, Mode::Proven) };
+    assert_eq!(fixture.submit_order(&order).unwrap_err().code, ErrorCode::Overloaded);
+
+    let order_id = order.order_id.clone();
+    let calls = [
+        Call::GetOrder { member: member.clone(), order_id: order_id.clone() },
+        Call::CancelOrder { member: member.clone(), order_id },
+    ];
+    let call_ids = calls.map(|call| fixture.start_call(CLIENT, call));
+    fixture.run_for(100);
+    for order_id in order_ids {
+        fixture.start_call(CLIENT, Call::CancelOrder { member: member.clone(), order_id });
+    }
+
+    for call_id in call_ids {
+        let Ok(Reply::Order(report)) = fixture.wait_for_reply(call_id) else {
+            panic!("the order is unknown")
+        };
+        assert_eq!(report.status.state, OrderState::Failed { failure: Failure::Cancelled, is_final: false });
+    }
+    check_cancelled_submission(fixture, &order);
 }
