@@ -58,7 +58,7 @@ impl Member {
                 create_reject(Status::Rejected, CancelRejectReason::UnknownOrder)
             }
             Some(stored) if stored.cancellation_id.as_deref() == Some(cancellation_id) => {
-                self.request_status(context, stored.create_subject(), order_id, None);
+                self.answer_repetition(context, stored.create_subject(), order_id);
                 return Ok(());
             }
             // An unacknowledged order may have ended long ago, which only the gateway knows.

@@ -233,6 +233,7 @@ impl Member {
     /// Starts what the preceding inputs have made due, and logs the counters that they have changed.
     pub fn advance(&mut self, context: &mut Context) {
         self.submit_orders(context);
+        self.repeat_status_requests(context);
         self.request_trade_page(context);
         self.session.advance(context);
         self.session_guard = self

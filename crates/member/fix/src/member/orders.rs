@@ -37,6 +37,12 @@ const SUBMISSION_RETRY_DELAY_MS: u64 = 20;
 const TIME_DEPENDENT_TAGS: [u32; 5] =
     [tag::TRADE_DATE, tag::COUPON_RATE, tag::MATURITY_DATE, tag::LEG_COUPON_RATE, tag::LEG_MATURITY_DATE];
 
+struct StatusRequest {
+    order_id: String,
+    request_id: Option<String>,
+    subject: Subject,
+}
+
 struct OpenOrder {
     stored: Logged<StoredOrder>,
     /// The submission that has no reply yet.
@@ -45,12 +51,14 @@ struct OpenOrder {
     is_unknown: bool,
     /// Whether the record is from an earlier process, which may have reported the order's end.
     is_restored: bool,
-    /// Whether the gateway had the order before its first submission, once the first check has shown that.
+    /// Whether the gateway had the order before its first submission, once a check or a cancellation has shown that.
     has_original: Option<bool>,
     /// Whether the gateway's order of this id has these terms, once the reply to a submission has shown that.
     has_equal_terms: Option<bool>,
     /// The final failure of the gateway's order, if its event arrived before `has_equal_terms` was true.
     early_failure: Option<Failure>,
+    /// Those whose answer would overtake the order's fill or final report. Each counts as an open call.
+    status_requests: Vec<StatusRequest>,
 }
 
 impl OpenOrder {
@@ -63,6 +71,7 @@ impl OpenOrder {
             has_original: None,
             has_equal_terms: None,
             early_failure: None,
+            status_requests: Vec::new(),
         }
     }
 
@@ -91,6 +100,7 @@ pub(super) struct Orders {
     lease_ends: BTreeSet<(u64, Nullifier)>,
     /// The open orders that the gateway reports as traded. Each awaits its fill, or else repeats an old order.
     traded: BTreeMap<Nullifier, OrderState>,
+    due_status_requests: Vec<StatusRequest>,
 }
 
 impl Orders {
@@ -228,7 +238,7 @@ impl Member {
         rejection: Option<(OrderRejectReason, String)>,
     ) {
         let Some((reason, text)) = rejection else {
-            return self.request_status(context, subject, order_id, None);
+            return self.answer_repetition(context, subject, order_id);
         };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let reporter = OrderReporter::new(context, nullifier, order_id, subject);
@@ -349,6 +359,12 @@ impl Member {
             Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(false),
             _ => open.has_equal_terms,
         };
+        if is_uncompared
+            && !open.is_restored
+            && matches!(&reply, Ok(Reply::Order(report)) if report.status.is_final())
+        {
+            open.has_original.get_or_insert(true);
+        }
         let early_failure = open.early_failure;
         self.orders.deferred.remove(&nullifier);
         match reply {
@@ -508,6 +524,7 @@ impl Member {
         nullifier: Nullifier,
     ) -> Option<Arc<StoredOrder>> {
         let open = self.orders.open.remove(&nullifier)?;
+        self.orders.due_status_requests.extend(open.status_requests);
         self.orders.traded.remove(&nullifier);
         self.orders.deferred.remove(&nullifier);
         context.log.append_change(&self.identity.member, LogRecord::Order(nullifier, None));
@@ -525,28 +542,38 @@ impl Member {
         Ok(())
     }
 
-    /// An unacknowledged order may repeat one that has ended, which only the gateway knows.
-    pub(super) fn request_status(
+    /// Answers a repeated order or cancellation with the order's status. For an acknowledged order, it repeats what the
+    /// session has last reported. An unacknowledged one may repeat an order that has ended, which only the gateway knows.
+    pub(super) fn answer_repetition(&mut self, context: &mut Context, subject: Subject, order_id: &str) {
+        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
+        match self.orders.get_order(&nullifier) {
+            Some(stored @ StoredOrder { order: Some(_), .. }) if stored.phase != Phase::Unacknowledged => {
+                self.session.send_report(context, stored.create_status(context, nullifier), false)
+            }
+            _ => self.request_status(context, subject, order_id, None),
+        }
+    }
+
+    /// The order may have ended, which the member can learn through another API before this session does.
+    fn request_status(
         &mut self,
         context: &mut Context,
         subject: Subject,
         order_id: &str,
         request_id: Option<String>,
     ) {
-        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
-        if let Some(stored @ StoredOrder { order: Some(_), .. }) = self.orders.get_order(&nullifier)
-            && stored.phase != Phase::Unacknowledged
+        let order_id = order_id.to_owned();
+        let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
+        self.start_call(context, Purpose::Status { order_id, request_id, subject }, call);
+    }
+
+    /// Repeats the status requests that have waited for the reports of orders which have since closed.
+    pub(super) fn repeat_status_requests(&mut self, context: &mut Context) {
+        for StatusRequest { order_id, request_id, subject } in
+            std::mem::take(&mut self.orders.due_status_requests)
         {
-            let report = stored.create_status(context, nullifier);
-            self.session.send_report(
-                context,
-                report.add_optional_field(tag::ORD_STATUS_REQ_ID, request_id),
-                false,
-            );
-        } else {
-            let order_id = order_id.to_owned();
-            let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
-            self.start_call(context, Purpose::Status { order_id, request_id, subject }, call);
+            self.open_call_count -= 1;
+            self.request_status(context, subject, &order_id, request_id);
         }
     }
 
@@ -576,10 +603,19 @@ impl Member {
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let has_ended =
             matches!(state, Some(OrderState::Traded(_) | OrderState::Failed { is_final: true, .. }));
+        if let Some(open) = self.orders.open.get_mut(&nullifier)
+            && has_ended
+            && open.stored.value.phase != Phase::Unacknowledged
+        {
+            self.open_call_count += 1;
+            return open.status_requests.push(StatusRequest {
+                order_id: order_id.to_owned(),
+                request_id,
+                subject,
+            });
+        }
         let report = match self.orders.get_order(&nullifier) {
-            Some(stored @ StoredOrder { order: Some(_), .. })
-                if !has_ended || stored.phase != Phase::Unacknowledged =>
-            {
+            Some(stored @ StoredOrder { order: Some(_), .. }) if !has_ended => {
                 stored.create_status(context, nullifier)
             }
             _ => {
@@ -636,11 +672,14 @@ impl Member {
             OrderState::Failed { .. } if !has_terms && is_unacknowledged => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
             }
-            // The original's report answered its cancellation, so a copy of it would have another ClOrdID.
-            OrderState::Failed { failure: Failure::Cancelled, .. }
-                if is_unacknowledged && has_original && stored.cancellation_id.is_none() =>
+            // With a cancellation of either message, a copy of the original's report would have another ClOrdID.
+            OrderState::Failed { failure, .. }
+                if is_unacknowledged
+                    && has_original
+                    && (failure == Failure::Cancelled || stored.cancellation_id.is_some()) =>
             {
                 self.session.send_report(context, reporter.create_state_report(Some(state)), false);
+                self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
             }
             OrderState::Failed { failure, .. } => {
                 let report = match &stored.cancellation_id {

@@ -351,3 +351,30 @@ fn reject_an_order_that_conflicts_with_an_unreported_trade() {
 
     fixture.expect_messages(&client, &["35=A", "150=8|103=6|54=1", "150=F|11=A1|54=2"]);
 }
+
+#[test]
+fn answer_a_status_request_after_the_fill_that_the_gateway_already_has() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+
+    fixture.send_message(&mut client, "35=H|11=A1|54=1|790=R1");
+    fixture.answer_call(fixture.calls.len() - 1);
+
+    fixture.expect_messages(&client, &["150=F", "150=I|39=2|790=R1"]);
+}
+
+#[test]
+fn reject_the_cancellation_that_follows_the_repeat_of_an_ended_order() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+    fixture.expect_messages(&client, &["150=4"]);
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O"));
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+
+    fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=no_trade", "35=9|11=C1|39=4|102=0"]);
+}

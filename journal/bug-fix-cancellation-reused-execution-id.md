@@ -1,0 +1,13 @@
+# A FIX cancellation was answered under a used ExecID
+
+**Found by.** An independent model tester that checked a record of clients' requests.
+
+**Symptom.** The repeat of a failed order and its cancellation arrived together. The only answer was `150=4` with the earlier report's ExecID, which an engine discards.
+
+**Cause.** Only a check told the session that an order repeats another, and a cancelled order gets no check.
+
+**Fix.** A cancellation that finds the order final shows it too. The repeat then gets its status, and the cancellation `102=0`.
+
+**Cost.** None.
+
+**Test.** `reject_the_cancellation_that_follows_the_repeat_of_an_ended_order` in `crates/member/fix/tests/fix`.
