@@ -10,6 +10,8 @@ const MAX_HELD_ORDERS: usize = 65_536;
 struct HeldOrder {
     order: NewOrder,
     is_cancelled: bool,
+    /// Whether its cancellation has found that the gateway refuses the order.
+    is_refused: bool,
 }
 
 /// Those of one member, by order id. The front end stores them, and announces them again after a restart.
@@ -21,12 +23,23 @@ impl HeldOrders {
         if self.0.len() >= MAX_HELD_ORDERS {
             return Err(ApiError::new(ErrorCode::Overloaded, format!("{MAX_HELD_ORDERS} orders are held")));
         }
-        self.0.entry(order.order_id.clone()).or_insert(HeldOrder { order, is_cancelled: false });
+        self.0.entry(order.order_id.clone()).or_insert(HeldOrder {
+            order,
+            is_cancelled: false,
+            is_refused: false,
+        });
         Ok(())
     }
 
-    pub fn contains_order(&self, order_id: &str) -> bool {
-        self.0.contains_key(order_id)
+    /// Returns whether the order is held, and its submission can be expected to succeed.
+    pub fn expects_order(&self, order_id: &str) -> bool {
+        self.0.get(order_id).is_some_and(|held| !held.is_refused)
+    }
+
+    pub fn record_refusal(&mut self, order_id: &str) {
+        if let Some(held) = self.0.get_mut(order_id) {
+            held.is_refused = true;
+        }
     }
 
     /// Returns the order, if it is held.

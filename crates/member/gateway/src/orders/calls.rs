@@ -129,7 +129,9 @@ impl Orders {
             Err(ApiError { code: ErrorCode::Overloaded, message, .. }) => {
                 return Err(ApiError::new(ErrorCode::Unavailable, message));
             }
-            _ => {}
+            // FIX submits a cancelled order only after its cancellation has got `NotFound`.
+            Err(_) => context.accounts[account].held_orders.record_refusal(&order.order_id),
+            Ok(_) => {}
         }
         Ok(())
     }
@@ -279,7 +281,7 @@ pub(crate) fn get_closed_order(
         Some(Outcome::Recorded { first_sequence, final_sequence }) => {
             reads.read_trade(context, caller, account, order_id, first_sequence, final_sequence)
         }
-        None if context.accounts[account].held_orders.contains_order(&order_id) => Err(ApiError::new(
+        None if context.accounts[account].held_orders.expects_order(&order_id) => Err(ApiError::new(
             ErrorCode::Unavailable,
             format!("order_id {order_id:?} waits for its submission"),
         )),

@@ -82,3 +82,15 @@ fn cancel_an_order_whose_submission_has_met_an_overload() {
     }
     check_cancelled_submission(fixture, &order);
 }
+
+#[test]
+fn report_a_cancelled_held_order_as_unknown_if_the_gateway_refuses_it() {
+    let set_kill_switch = |is_on| Call::SetKillSwitch { member: parse_member(CLIENT), is_on };
+    let (mut fixture, order) = hold_order(Vec::new());
+    fixture.send_call(CLIENT, set_kill_switch(true)).unwrap();
+
+    assert_eq!(fixture.cancel_order("a"), Err(ErrorCode::NotFound));
+
+    fixture.send_call(CLIENT, set_kill_switch(false)).unwrap();
+    check_cancelled_submission(fixture, &order);
+}
