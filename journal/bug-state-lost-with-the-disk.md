@@ -35,9 +35,10 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 
 - **A change of controls while no quorum is reachable,** followed by the loss of the disk. No fix exists: the kill switch must be confirmed when nothing
   but that disk can store it. `gateway::keep_a_kill_switch_whose_disk_is_lost_during_a_disconnection` is expected to fail.
-- **An open order.** It would have to be at 11 nodes before its acknowledgement. That is a round trip and 16 syncs for each log entry of each gateway, shows
-  the nodes every order as it arrives, and refuses orders during a halt. At 2,500 orders/s it would fill the ring in a minute. It was not built. Nothing
-  wrong trades, and the member can send the order again. `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
+- **An open order.** It would have to be at 11 nodes before its acknowledgement, and only the periodic write can carry it without showing them each order. A prototype did that, and the order
+  outlived its disk. But an acknowledgement took up to 1 s, which is longer than most auctions, and never came without a quorum. An order took about 140 bytes, so 2,500 orders/s at one gateway would
+  overwrite every final failure within a minute. It broke 17 other gateway tests, and was dropped. Nothing wrong trades, and the member can send the order again.
+  `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
 - **Failures beyond the ring** are on one disk. A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
   only moves the loss. `gateway::keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.
 
@@ -45,7 +46,8 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 
 - Failures from before the upgrade had no copy. A gateway now queues its whole log of failures at each start until a page records that they were all written
   (`gateway::keep_a_failure_without_a_copy_after_the_loss_of_its_disk`). New failures wait behind them.
-- A gateway asked an idle node for an old page that another node had lost only at its next list of versions, up to 30 s later. Each list now wakes the idle nodes
+- A gateway asked an idle node for an old page that another node had lost only at its next list of versions, up to 30 s later. An independent model tester wiped the nodes in turn,
+  and lost 320 of 400 failures. Each list and each periodic write now wakes the idle nodes
   (`gateway::copy_old_pages_at_once_to_a_node_that_loses_them_after_the_gateway_has_started`).
 - A copy never replaces an outcome that the disk has, which an
   independent model tester showed it did at first (`gateway::keep_a_known_failure_that_an_older_disk_has_failed_again`).

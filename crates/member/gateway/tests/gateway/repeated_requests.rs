@@ -131,8 +131,8 @@ fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_
     fixture.simulation.conditions.sync_delay_ms = 200..=200;
     assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
 
-    let disk = fixture.simulation.copy_disk(get_gateway(DEALER));
-    fixture.simulation.restore_disk(get_gateway(DEALER), disk);
+    let synced_count = fixture.simulation.list_synced_entries(get_gateway(DEALER)).len();
+    fixture.simulation.roll_back_node(get_gateway(DEALER), synced_count);
 
     check_request_stays_ended(&mut fixture, &order, false);
 }

@@ -277,6 +277,10 @@ impl Application {
     /// Schedules the end of the kill switch of each member for which `is_selected` holds.
     fn end_kill_switches(&mut self, is_selected: impl Fn(&str) -> bool) {
         for switch in self.workload.kill_switches.iter().filter(|switch| is_selected(switch.member)) {
+            // Its reply schedules the end. The oracle cannot order two concurrent calls.
+            if self.calls.has_pending_kill_switch(switch.member) {
+                continue;
+            }
             let time_ms =
                 (self.start_ms + switch.period_ms.end).max(self.recorder.get_time_ms() + MIN_KILL_SWITCH_MS);
             self.calls
