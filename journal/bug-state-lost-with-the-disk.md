@@ -46,6 +46,8 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 
 - Failures from before the upgrade had no copy. A gateway now queues its whole log of failures at each start until a page records that they were all written
   (`gateway::keep_a_failure_without_a_copy_after_the_loss_of_its_disk`). New failures wait behind them.
+- A copy was skipped if its tag was below those of the disk, so an independent model tester traded a failed order after restoring a backup of release 0.1. A copy now also applies if the disk has
+  no outcome for its order (`gateway::restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint`).
 - A gateway asked an idle node for an old page that another node had lost only at its next list of versions, up to 30 s later. An independent model tester wiped the nodes in turn,
   and lost 320 of 400 failures. Each list and each periodic write now wakes the idle nodes
   (`gateway::copy_old_pages_at_once_to_a_node_that_loses_them_after_the_gateway_has_started`).

@@ -156,8 +156,11 @@ impl Context {
         for (_, version, page) in pages.into_iter().filter(|(.., page)| page.number <= last_number) {
             for failure in &page.failures {
                 let last_tag = replicas.last_tags.entry(failure.client).or_default();
-                if failure.order.tag > self.failures.get_highest_tag(&failure.client).max(*last_tag) {
-                    *last_tag = failure.order.tag;
+                // The tags of an earlier release's disk need not be in the order of the copies.
+                if failure.order.tag > self.failures.get_highest_tag(&failure.client).max(*last_tag)
+                    || self.finished.get(&failure.order.nullifier).is_none()
+                {
+                    *last_tag = failure.order.tag.max(*last_tag);
                     replicas.written_failures.push(failure.clone());
                 }
             }

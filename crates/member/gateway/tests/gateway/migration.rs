@@ -133,3 +133,18 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
         assert_eq!(Vec::from_iter(orders.iter().map(|order| order.tag)), [expected_tag]);
     }
 }
+
+#[test]
+fn restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint() {
+    let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+    fixture.submit_order(&create_test_order("a")).unwrap();
+    let expected = fixture.wait_for_state("a", OrderStatus::is_final);
+    let last_tags = vec![(derive_test_keys(CLIENT).get_account(), 1u64 << 60)];
+    let checkpoint = ([EMPTY_LIST; 5], last_tags, [EMPTY_LIST; 4]);
+    let entry = encode(&(4u32, fixture.network.configuration.get_network_id(), 1u64, 2u8, checkpoint));
+
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries([entry]));
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(fixture.submit_order(&create_test_order("a")).unwrap().status.state, expected);
+}
