@@ -5,7 +5,10 @@
 - **Cause:** a gateway wrote its [page of failures](bug-state-lost-with-the-disk.md) when one became final, in a size that grew with their count.
 - **Fix:** it writes the latest page, padded to 16 KiB, at each whole second of its own clock. Controls go ahead of pages, so a slow node does not delay the kill switch.
   A node alternates between two files for each register and overwrites them in place, which takes one data sync instead of a new file, a rename and two syncs.
-- **Cost:** 256 KiB/s from each gateway, even an idle one. With the `full` profile's 56 gateways, each node does 56 syncs and writes 0.9 MB a second. A failure is final up to 1 s later.
+- **Cost:** up to 256 KiB/s from each gateway, even an idle one. With the `full` profile's 56 gateways, each node does 56 syncs and writes up to 0.9 MB a second. A failure is final up to 1 s later.
+- **A regression:** an independent model tester put a dealer's gateway on a 1 Mbit/s uplink, which the writes saturated, and its best quote lost 4 of 6 auctions. The first page now has 1 KiB until about ten failures
+  outgrow it, which a node sees once, and a write waits longer before it is repeated. A gateway past that count still needs 2.1 Mbit/s, so
+  `gateway::send_little_from_an_idle_gateway_with_twenty_failures` is expected to fail. Sending only a page's last 2 KiB would cut that by eight and show every 19th failure. It was not built.
 - **What remains visible:** a full page is followed at once by the next register, so a node can count failures in steps of about 160. A strictly fixed rate would limit a gateway to 160 final
   failures a second. Moving to the next register at every write would overwrite a failure after 17 minutes.
 - **Test:** `simulator::hide_amounts_losing_dealers_and_unfilled_orders_from_a_settlement_node`.

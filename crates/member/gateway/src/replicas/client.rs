@@ -21,12 +21,16 @@ use super::CONTROLS_INDEX;
 
 const MIN_RETRY_DELAY_MS: u64 = 100;
 const MAX_RETRY_DELAY_MS: u64 = 1_000;
-/// A value is sent again only after the time that it takes at this rate.
-const MIN_BYTES_PER_MS: usize = 64;
+/// A value is sent again only after the time that it takes at this rate. All nodes share the gateway's uplink.
+const MIN_BYTES_PER_MS: usize = 16;
+/// How much faster than that rate a value is expected to arrive.
+const DOWNLINK_FACTOR: usize = 4;
 /// Finds the values that a node has lost without a disconnection.
 const LIST_INTERVAL_MS: u64 = 30_000;
 /// The ciphertext of the controls has this size, or a larger power of two. That of a page fills its register.
 const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
+/// The first page has this size while it fits, since most dealers' gateways never have a failure.
+const INITIAL_PAGE_BYTES: usize = 1 << 10;
 pub(super) const TAG_BYTES: usize = 16;
 /// A version has an epoch, a random byte and a count of writes.
 const EPOCH_SHIFT: u32 = 28;
@@ -118,8 +122,10 @@ impl RegisterClient {
 
     pub(super) fn write_value(&mut self, index: u16, version: u64, content: &impl BorshSerialize) {
         let mut plaintext = borsh::to_vec(content).expect("encoding into memory cannot fail");
-        let ciphertext_bytes =
-            (plaintext.len() + TAG_BYTES).next_power_of_two().max(get_min_ciphertext_bytes(index));
+        let ciphertext_bytes = match plaintext.len() + TAG_BYTES {
+            ..=INITIAL_PAGE_BYTES if index == CONTROLS_INDEX + 1 => INITIAL_PAGE_BYTES,
+            byte_count => byte_count.next_power_of_two().max(get_min_ciphertext_bytes(index)),
+        };
         plaintext.resize(ciphertext_bytes - TAG_BYTES, 0);
         let ciphertext = (self.create_cipher(index, version).encrypt(&Nonce::default(), &plaintext[..]))
             .expect("the plaintext is within the cipher's limit");
@@ -190,7 +196,7 @@ impl RegisterClient {
             let Some(request) = request else { continue };
             let byte_count = match &request {
                 RegisterRequest::List { .. } => 0,
-                RegisterRequest::Get { index } => get_min_ciphertext_bytes(*index),
+                RegisterRequest::Get { index } => get_min_ciphertext_bytes(*index) / DOWNLINK_FACTOR,
                 RegisterRequest::Put(value) => value.ciphertext.len(),
             };
             node.retry_delay_ms = (2 * node.retry_delay_ms).clamp(MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);

@@ -4,7 +4,7 @@
 //! few nodes is either completed or replaced before the gateway answers anything.
 //!
 //! The latest page is written at a fixed interval and size, whether or not it has changed. A settlement node therefore
-//! sees only when a page has filled.
+//! sees only when a page has filled, and when the first one has outgrown its initial size.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -376,3 +376,34 @@ fn keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_dis
     let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
     fixture.send_call(CLIENT, call).expect("the ring has overwritten the failure");
 }
+
+fn check_idle_uplink(failure_count: usize) {
+    let mut fixture = Fixture::new(18);
+    for index in 0..failure_count {
+        fixture.submit_order(&create_order(&index.to_string(), MILLION, Mode::Proven)).unwrap();
+    }
+    fixture.run_for(25_000);
+    let (sender, byte_counts) = std::sync::mpsc::channel();
+    fixture.simulation.set_message_filter(move |key, envelope| {
+        if *key == get_gateway(CLIENT) {
+            _ = sender.send(envelope.payload.len());
+        }
+        true
+    });
+
+    fixture.run_for(8_000);
+
+    let kilobits_per_second = byte_counts.try_iter().sum::<usize>() / 1_000;
+    assert!(kilobits_per_second < 256, "an idle gateway sends {kilobits_per_second} kbit/s");
+}
+
+#[test]
+fn send_little_from_an_idle_gateway_without_failures() {
+    check_idle_uplink(0);
+}
+
+#[test]
+#[should_panic(expected = "an idle gateway sends")]
+fn send_little_from_an_idle_gateway_with_twenty_failures() {
+    check_idle_uplink(20);
+}
