@@ -15,6 +15,7 @@ its event now wait, and the entry for a reply is written at once. That costs up 
 **A lost or older disk.** Refusing every request that may predate the start would lose the best quote in each restart, so the gateway must know whether its log is the latest. It syncs the version of each
 [periodic write](bug-failure-copies-showed-their-time.md) to the settlement nodes, and the next write names that version. A log that lacks it is outdated, and its gateway times out those requests
 without showing them. That costs a sync a second, and the dealer's part in the auctions that were open at such a start.
+An independent model tester started a standby while the primary still answered, so that start now counts from the read of the page.
 
 **Open.** A copy of the disk from the last 2 s before a crash has the version that the nodes know, so it looks like the latest. Closing that needs a write to the nodes before each decline is reported, which either
 shows them every decline or delays each by a second.

@@ -322,7 +322,9 @@ impl Dealers {
         }
         if has_just_caught_up {
             // The log may lack the latest quotes, but a correct client signed their orders before this start.
-            let start_ms = context.estimate_ledger_time_ms().saturating_sub(context.now_ms);
+            let start_ms = context
+                .estimate_ledger_time_ms()
+                .saturating_sub(context.now_ms - context.replicas.failures.takeover_ms);
             self.max_earlier_expiry_ms =
                 context.answers.max_quoted_expiry_ms.max(start_ms + context.get_attempt_lifetime_ms());
             self.handle_market_change(context);

@@ -61,6 +61,8 @@ pub(crate) struct FailureReplicas {
     pub(super) applied_version: u64,
     /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
     pub is_log_outdated: bool,
+    /// The local time by which any earlier process had stopped. A standby can start before that.
+    pub takeover_ms: u64,
     /// The [`Page::synced_version`] of the next write.
     synced_version: u64,
     /// Whether this process has completed a write.
@@ -165,7 +167,10 @@ impl Context {
                 }
             }
             replicas.version = version;
-            replicas.is_log_outdated |= page.synced_version > replicas.applied_version;
+            if page.synced_version > replicas.applied_version {
+                // Only the holder of the lease can read a register.
+                (replicas.is_log_outdated, replicas.takeover_ms) = (true, self.now_ms);
+            }
             replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
                 replicas.page = page;

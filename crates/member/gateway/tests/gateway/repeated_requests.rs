@@ -147,6 +147,23 @@ fn sign_no_quote_for_a_declined_request_after_a_disk_loss_and_another_restart() 
     check_request_stays_ended(&mut fixture, &order, false);
 }
 
+#[test]
+fn sign_no_quote_for_a_request_that_was_declined_while_a_standby_waited() {
+    let (mut fixture, gateway) = (create_signed_order().0, get_gateway(DEALER));
+    let primary = fixture.simulation.detach_process(gateway);
+    fixture.simulation.restart_node(gateway);
+    let standby = fixture.simulation.detach_process(gateway);
+    fixture.simulation.attach_process(gateway, primary);
+    fixture.run_for(5_000);
+    let order = sign_order(&mut fixture);
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+
+    fixture.simulation.attach_process(gateway, standby);
+    fixture.run_for(1_000);
+
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Err(ErrorCode::NotFound));
+}
+
 /// The gateway runs for `duration_ms` after the decline, and then returns with its disk from before the request.
 fn check_decline_on_older_disk(duration_ms: u64) {
     let (mut fixture, order) = create_signed_order();
