@@ -6,7 +6,7 @@ gateway was late. It then won the repeat at a worse price, because that gateway 
 **Cause.** The attempt after an expiry cannot wait for a late gateway, or a late rival could make every short-lived quote expire. Nothing tied its winner to the prices of the first auction.
 
 **Fix.** The client's gateway sends that attempt to the same venue, and tells all seven members which attempt it repeats. Those that signed the earlier match still hold its quotes. They close or sign
-the repeat without a response only if its winner is no worse than the earlier quote of each missing dealer. Otherwise the order gets a full attempt. A repeat without a match is
+the repeat without a response only if its winner is no worse than the earlier quote of each missing dealer, [except the expired one](bug-expired-quote-blocked-its-repeat.md). Otherwise the order gets a full attempt. A repeat without a match is
 refused whatever the prices, so an unfunded client learns nothing from it.
 
 **Rejected, not built.**

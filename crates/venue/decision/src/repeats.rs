@@ -38,6 +38,7 @@ impl Repeats {
     /// Returns whether `auction` repeats one whose winning quote has expired, and must not close without a response.
     ///
     /// It has no time for a late gateway, so its winner must be no worse than the earlier quote of each missing dealer.
+    /// The expired quote does not count, or its dealer could stop the repeat by giving no answer.
     /// Without a match the result depends on no price, so that a client without the funds learns nothing from it.
     pub fn requires_longer_wait(
         &self,
@@ -61,7 +62,7 @@ impl Repeats {
                 && auction.responses.iter().all(|response| response.get_dealer() != dealer)
         };
         let earlier_prices = (store.list_trades(earlier_digest).filter(|trade| trade.client == client))
-            .flat_map(|trade| &trade.quotes)
+            .flat_map(|trade| trade.quotes.iter().skip(1))
             .filter(|quote| is_missing(&quote.dealer))
             .map(|quote| &quote.prices[..]);
         !(is_funded && auction.has_winner_no_worse_than(earlier_prices))

@@ -206,9 +206,12 @@ fn trade_on_two_paths_although_a_dealer_does_not_admit_the_client() {
     assert_eq!(fixture.auctions.last().unwrap().1.order.get_authorization().venues.len(), 2);
 }
 
-/// Lets `DEALERS[0]` win with a quote that expires. The dealers then quote `later_prices`, and the gateway of
-/// `DEALERS[1]` is 1.5 s late for the second auction.
-fn repeat_auction_with_late_gateway(fixture: &mut Fixture, later_prices: [&'static str; 2]) {
+fn is_request_to(dealer: &str, event: &MemberEvent) -> bool {
+    event.member.as_str() == dealer && matches!(event.kind, EventKind::Request(_))
+}
+
+/// Lets `DEALERS[0]` win with a quote that expires. That dealer then quotes `later_price`.
+fn expire_winning_quote(fixture: &mut Fixture, later_price: &'static str) {
     let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
     fixture
         .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
@@ -217,15 +220,18 @@ fn repeat_auction_with_late_gateway(fixture: &mut Fixture, later_prices: [&'stat
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
     fixture.run_for(2_300);
-    fixture.prices.insert(DEALERS[0], later_prices[0]);
+    fixture.prices.insert(DEALERS[0], later_price);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
     fixture.run_for(50);
+}
+
+/// Lets `DEALERS[0]` win with a quote that expires. The dealers then quote `later_prices`, and the gateway of
+/// `DEALERS[1]` is 1.5 s late for the second auction.
+fn repeat_auction_with_late_gateway(fixture: &mut Fixture, later_prices: [&'static str; 2]) {
+    expire_winning_quote(fixture, later_prices[0]);
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.events.clear();
-    let is_repeated = |event: &MemberEvent| {
-        event.member.as_str() == DEALERS[0] && matches!(event.kind, EventKind::Request(_))
-    };
-    fixture.run_until(|fixture| fixture.events.iter().any(is_repeated));
+    fixture.run_until(|fixture| fixture.events.iter().any(|event| is_request_to(DEALERS[0], event)));
     fixture.prices.insert(DEALERS[1], later_prices[1]);
     fixture.run_for(1_500);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
@@ -258,6 +264,18 @@ fn sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier
     repeat_auction_with_late_gateway(&mut fixture, ["101", "99.5"]);
 
     check_best_dealer_wins(&mut fixture, "a");
+}
+
+#[test]
+fn trade_in_the_repeated_auction_if_the_dealer_of_the_expired_quote_is_silent() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    expire_winning_quote(&mut fixture, "99");
+
+    fixture.simulation.pause_node(get_gateway(DEALERS[0]));
+
+    check_best_dealer_wins(&mut fixture, "a");
+    let request_count = fixture.events.iter().filter(|event| is_request_to(DEALERS[1], event)).count();
+    assert_eq!(request_count, 2);
 }
 
 #[test]
