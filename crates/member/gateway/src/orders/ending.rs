@@ -25,7 +25,7 @@ impl Orders {
         let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
         else {
             if failure == Failure::Cancelled {
-                self.revoke_restored_attempt(context, nullifier);
+                self.revoke_failed_order(context, nullifier);
             }
             return;
         };

@@ -516,6 +516,7 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else { return };
         context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
         self.restored_inputs.holders.remove(&nullifier);
+        self.restored_inputs.revocable_orders.remove(&nullifier);
         self.replace_phase(nullifier, phase);
     }
 

@@ -5,10 +5,10 @@
 //! An order also keeps the notes of an attempt that a venue has left unanswered. Its later attempts spend the same notes,
 //! so one payment revokes all of them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use vireo_protocol::Nullifier;
-use vireo_wallet::GroupId;
+use vireo_wallet::{GroupId, Need};
 
 use super::{Orders, Phase, funding::compute_needs, terms::validate_hosted_order};
 use crate::{accounts::Holder, api::Failure, context::Context, storage::LogRecord};
@@ -22,6 +22,8 @@ pub(super) struct RestoredInputs {
     attempts: Vec<AttemptInputs>,
     /// The orders that hold such notes for their next attempt, or for a revocation.
     pub holders: HashSet<Nullifier>,
+    /// The failed orders that may have an unanswered attempt, but do not hold its notes.
+    pub revocable_orders: HashMap<Nullifier, Vec<Need>>,
 }
 
 impl Orders {
@@ -36,9 +38,11 @@ impl Orders {
     }
 
     pub fn list_attempt_inputs(&self) -> Vec<AttemptInputs> {
-        let RestoredInputs { attempts, holders } = &self.restored_inputs;
+        let RestoredInputs { attempts, holders, revocable_orders } = &self.restored_inputs;
         let holding_orders = self.orders.iter().filter(|(nullifier, order)| {
-            matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_)) || holders.contains(nullifier)
+            matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_))
+                || holders.contains(nullifier)
+                || revocable_orders.contains_key(nullifier)
         });
         (attempts.iter().filter(|(nullifier, _)| self.orders.contains_key(nullifier)).cloned())
             .chain(holding_orders.map(|(nullifier, order)| (*nullifier, order.inputs.clone())))
@@ -71,8 +75,8 @@ impl Orders {
                         }
                         // The log does not show whether a venue has answered each attempt.
                         Some(_) => {
-                            order.history.unanswered_expiry_ms = order.stored.lifetime.lease_end_ms;
-                            self.expiries.insert((order.history.unanswered_expiry_ms, nullifier));
+                            self.set_phase(context, nullifier, Phase::Failed);
+                            self.restored_inputs.revocable_orders.insert(nullifier, needs.to_vec());
                         }
                     }
                 }
@@ -100,6 +104,18 @@ impl Orders {
         });
         holders.extend(is_holder.then_some(nullifier));
         is_holder
+    }
+
+    /// Revokes any unanswered attempt of a failed order, unless a restart has let another order take its notes.
+    pub(super) fn revoke_failed_order(&mut self, context: &mut Context, nullifier: Nullifier) {
+        if let Some(needs) = self.restored_inputs.revocable_orders.remove(&nullifier) {
+            let order = &self.orders[&nullifier];
+            let allocator = context.accounts.update_allocator(order.account);
+            if allocator.restore_reservation(Holder::Order(nullifier), &needs, &order.inputs) {
+                self.restored_inputs.holders.insert(nullifier);
+            }
+        }
+        self.revoke_restored_attempt(context, nullifier);
     }
 
     /// Returns whether the order holds the notes of an earlier attempt, which is then revoked.

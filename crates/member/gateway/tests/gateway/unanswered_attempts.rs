@@ -87,3 +87,15 @@ fn release_the_notes_of_an_unanswered_attempt_at_its_expiry() {
     assert_eq!(fixture.get_balance(CLIENT, "USD"), [31 * MILLION, 0, 0, 0]);
     assert!(fixture.list_order_statuses("a").iter().all(|status| !status.is_final()));
 }
+
+#[test]
+fn reserve_no_notes_for_a_failed_order_after_a_restart() {
+    let mut fixture = fail_at_second_venue(3);
+    let call = Call::ListOpenOrders { member: parse_member(CLIENT), after_nullifier: None };
+    fixture.send_call(CLIENT, call).unwrap();
+
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), [31 * MILLION, 0, 0, 0]);
+}
