@@ -14,4 +14,5 @@ If the terms differ, the order is rejected first, without waiting for its lease,
 
 **Cost.** After a restart, the fill of a restored order waits for its resubmission, and a restored cancellation takes up to two more calls.
 
-**Tests.** `reject_an_acknowledged_order_whose_id_another_api_has_taken` and `reject_an_order_that_conflicts_with_an_unreported_trade` in `crates/member/fix/tests/fix`.
+**Tests.** `acknowledge_the_cancellation_of_a_conflicting_order_once`, for a second `150=6` that the first version of the fix sent.
+`reject_an_acknowledged_order_whose_id_another_api_has_taken` and `reject_an_order_that_conflicts_with_an_unreported_trade` in `crates/member/fix/tests/fix`.

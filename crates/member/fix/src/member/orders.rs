@@ -642,7 +642,9 @@ impl Member {
         self.session.send_report(context, report, false);
         if matches!(reason, OrderRejectReason::DuplicateOrder) && stored.cancellation_id.is_some() {
             // The cancellation names the id, and so the order that holds it.
-            let cancellation = StoredOrder { order: None, phase: Phase::Unacknowledged, ..(*stored).clone() };
+            let phase =
+                if stored.phase == Phase::Cancelling { Phase::Cancelling } else { Phase::Unacknowledged };
+            let cancellation = StoredOrder { order: None, phase, ..(*stored).clone() };
             self.queue_order(context, nullifier, cancellation);
         } else {
             self.reject_cancellation(context, nullifier, &stored, Status::Rejected);

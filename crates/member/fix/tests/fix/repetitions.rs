@@ -378,3 +378,23 @@ fn reject_the_cancellation_that_follows_the_repeat_of_an_ended_order() {
 
     fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=no_trade", "35=9|11=C1|39=4|102=0"]);
 }
+
+#[test]
+fn acknowledge_the_cancellation_of_a_conflicting_order_once() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+    assert!(fixture.answer_call(fixture.calls.len() - 1));
+    fixture.gateway.answer_call(&create_conflicting_submission()).unwrap().unwrap();
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["150=0", "150=6|11=C1"]);
+
+    fixture.advance_time(18_000);
+    fixture.run_until_idle();
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+    fixture.run_until_idle();
+
+    let messages = fixture.take_messages(&client);
+    let reports = messages.iter().filter(|message| message.matches_pattern("35=8"));
+    assert_eq!(reports.map(|report| report.get_value(150)).collect::<Vec<_>>(), ["8", "4"]);
+}
