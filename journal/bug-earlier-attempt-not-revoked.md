@@ -20,3 +20,5 @@ if a change of the market or the controls means that the old ones no longer fund
 
 **Tests.** `revoke_an_unanswered_attempt_in_each_phase_of_the_later_ones`, `revoke_an_unanswered_attempt_of_a_provisionally_failed_order` and
 `release_the_notes_of_an_unanswered_attempt_at_its_expiry` in `crates/member/gateway/tests`.
+
+**Open.** `revoke_an_unanswered_attempt_whose_notes_another_order_has_taken_after_a_restart` is expected to fail.

@@ -99,3 +99,22 @@ fn reserve_no_notes_for_a_failed_order_after_a_restart() {
 
     assert_eq!(fixture.get_balance(CLIENT, "USD"), [31 * MILLION, 0, 0, 0]);
 }
+
+#[test]
+#[should_panic(expected = "the cancelled order traded")]
+fn revoke_an_unanswered_attempt_whose_notes_another_order_has_taken_after_a_restart() {
+    let mut fixture = fail_at_second_venue(1);
+    let call = Call::ListOpenOrders { member: parse_member(CLIENT), after_nullifier: None };
+    fixture.send_call(CLIENT, call).unwrap();
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_order("b", 27 * MILLION, vireo_protocol::Mode::Proven)).unwrap();
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(1_000);
+    fixture.set_venues_paused(false);
+
+    let state = fixture.wait_for_state("a", OrderStatus::is_final);
+    assert!(!matches!(state, OrderState::Traded(_)), "the cancelled order traded");
+}
