@@ -1,6 +1,8 @@
 # Options and leaks that an auction cannot close
 
-Model reviews listed these. Nothing here was fixed: each entry says whether it follows from the design, or only from a cost that was not paid.
+**Found by** model reviews of the auctions and of privacy.
+
+**Not fixed,** so nothing was paid. Each row gives its cause, and says whether it follows from the design or only from a cost that was not paid.
 
 | What a party can do | Why it remains |
 | --- | --- |
@@ -9,3 +11,5 @@ Model reviews listed these. Nothing here was fixed: each entry says whether it f
 | A client measures a dealer's holding by trading, and so infers others' trades | Nothing may go negative, so a fill shows that the dealer held the amount. Only the dealer's program can decline earlier than its holding requires. |
 | A dealer tells that a request traded | Anyone may challenge, so each claim's time is public. On a quiet network only the request can explain it. Cover traffic would hide it, and was not built. |
 | A venue infers a member's trades elsewhere | It proves the change of each trade, so it knows the inputs' totals. This follows from proving at the venue, and not from the separation of duties. Members that proved their own change would end it, which is [another protocol](venue-choice.md). |
+
+**Tests.** The second row's is `exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself`, which is expected to fail. The last three rows have none.

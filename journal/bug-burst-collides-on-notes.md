@@ -8,6 +8,6 @@
 disjoint. Each set depends only on its own amount, and totals at least half of the holding. Three such sets do not exist. Waiting for each earlier auction instead
 lets two unfilled orders use up the quote timeout. Naming the notes after the match gives every dealer a last look.
 
-A collision costs one more auction and not the price, because the repeated quote has [exclusive notes](bug-honest-dealer-excluded.md).
+**Cost.** A collision costs one more auction and not the price, because the repeated quote has [exclusive notes](bug-honest-dealer-excluded.md).
 
 **Test.** `refuse_no_instruction_of_a_burst_on_single_notes` in `orders.rs` has the original assertion, and is expected to fail.

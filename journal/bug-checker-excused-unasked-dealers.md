@@ -1,6 +1,6 @@
 # `vireo check` excused unasked dealers, lost orders and damaged logs
 
-**Found by** an independent tester of replays, and an audit of the checker's exemptions.
+**Found by** an independent model tester of replays, and a model's audit of the checker's exemptions.
 
 **Symptom.** A dealer that sold out of some bonds was left out of later auctions, and the check reported no violation.
 
@@ -9,9 +9,10 @@ and made a damaged log a remark. Any slow node excused a better quote, and any g
 
 **Fix.** Each of these is a violation, unless a fault reached that order ([the rules](../docs/promises.md#checking-a-run)). The replay
 also records a request whose answer is pending at its end, which would otherwise look unasked. The sold-out run of `47127f6` now has
-16 violations in 40 orders, and its control has none. The time of a check was not measured.
+16 violations in 40 orders, and its control has none.
 
-**Not covered.** A run with a market change, a client whose opening balance may not cover its orders, and a better dealer whose match the
-ledger refused in that order.
+**Not covered.** A client whose opening balance may not cover its orders. [A later fix](bug-checker-excused-later-attempts.md) covers market changes and refused matches.
 
-**Tests.** `history-checker::failures`, and `catch_a_delayed_better_quote_that_was_reported_as_lost`.
+**Cost.** None for the product. The time of a check was not measured.
+
+**Tests.** `catch_a_named_dealer_that_was_never_asked_unless_a_fault_reached_the_order` and the others of `history-checker::failures`, and `catch_a_delayed_better_quote_that_was_reported_as_lost`.

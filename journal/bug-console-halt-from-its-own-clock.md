@@ -8,4 +8,6 @@
 
 **Limit.** The charts still compare the two clocks.
 
+**Cost.** Not measured. It makes no further request.
+
 **Test.** `measure_the_age_of_a_block_whatever_the_offset_of_the_clock`.

@@ -7,6 +7,8 @@ do not. `pay-coupon` refuses such a coupon with its reason.
 
 **Fix.** Decision nodes stage no market update in that time, and the ledger takes none that is not staged. `change submit` waits, so no change can record a coupon too early.
 
+**Cost.** A market change directly after the adoption waits for up to the quote timeout plus 10 s.
+
 **Still open** for a scheduled roll in that time. Recording the holders at the roll would pay the seller of a trade whose buyer has paid for the coupon. Recording them
 at the end of that time needs a pause of bond trading that earlier releases did not make, so their stored networks would pay the buyer of a trade without the coupon. Refusing the adoption
 would leave the roll under rules 1, which record no coupon at all.

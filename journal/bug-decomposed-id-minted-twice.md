@@ -6,4 +6,6 @@
 
 **Fix.** A deposit or order file with an id outside form NFC is refused. Composing the id instead would make a new one of an id that was stored decomposed.
 
+**Cost.** A file cannot repeat an id that was stored decomposed. The time of the check was not measured.
+
 **Test.** `refuse_an_id_with_decomposed_letters`.

@@ -11,4 +11,6 @@ no settlement node for 15 s. Its quote was reported as `sent`, and a worse one w
 
 **Remains.** The dealer takes part in no auction meanwhile, like one whose gateway is down. An answer to a request from just before is still `sent`, and leaves if the lease returns in time.
 
+**Cost.** Memory for those 1,024 requests while the lease is missing. Not measured.
+
 **Tests.** `show_a_request_only_once_the_gateways_lease_lets_its_quote_leave` and `tell_a_core_without_the_lease_that_it_is_fenced`.

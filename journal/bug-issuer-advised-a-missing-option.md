@@ -7,4 +7,6 @@ with the advice to use `--ignore-column`, and then refused that option.
 
 **Fix.** Both take the option. The same tester found that `backup restore` called a gateway's controls as old as the backup, which its copies have outdated.
 
+**Cost.** None.
+
 **Test.** `accept_the_advised_option_to_ignore_a_column`.

@@ -3,6 +3,10 @@
 **Found by** a model's audit of every changed test line between `5b38156` and `47127f6`. Another model, which wrote none of those changes, read each test
 below with its commit. The loosened checks of the oracle, the checker, clock steps, note collisions and withheld updates have their own entries.
 
+**Cause.** Each test was adapted to a change of the product, in that change's commit and without a second reader.
+
+**Fix.** The table has each verdict. **Cost.** None, since only tests changed.
+
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `pay_a_coupon_and_redeem_a_bond_with_one_command_each` | The transfer had moved behind the coupon | Restored. It passes with the transfer between the roll and the coupon. |

@@ -5,4 +5,4 @@
 - **Cause:** the lease messages gained fields, and the wire version stayed at 2.
 - **Fix:** it is 3, so the handshake fails.
 - **Cost:** all nodes must be upgraded together.
-- **Test:** the declarations of serialized types list the version.
+- **Test:** `keep_the_declaration_of_every_serialized_type` fails if a message or the version changes without an update of the declarations. No test requires that both change together.

@@ -13,4 +13,4 @@ their lines and columns.
 **Cost.** An order that is well formed but invalid today is refused only once the gateway has answered. `--dry-run`
 still works offline, and treats every order as new.
 
-**Test.** The end of the test in `crates/cli/tests/reconfiguration/reference_data.rs` that suspends a bond.
+**Test.** The end of `correct_a_listing_and_keep_the_terms_of_its_past_trades`.

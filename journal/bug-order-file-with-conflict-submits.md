@@ -4,7 +4,7 @@
 
 **Cause.** The check before a submission passed every known id without comparing its terms.
 
-**Fix.** The check and the submission look up the original in one function. A gateway that has rebuilt a trade from the ledger without its fingerprint still finds that conflict only at the submission.
+**Fix.** The check and the submission look up the original in one function. A gateway that has rebuilt a trade from the ledger without its fingerprint needed [a second fix](bug-check-passed-a-conflict-on-an-empty-disk.md).
 
 **Cost.** None.
 

@@ -12,4 +12,4 @@ A proxy's refusal of a tunnel is now repeated like any other failure to connect.
 
 **Cost.** A host without a system store needs an `ssl_context` for requests too.
 
-**Tests.** `python/tests/test_connections.py`.
+**Tests.** `test_send_no_plaintext_token_to_a_proxy`, `test_trust_the_system_store_for_requests_and_streams` and `test_report_an_untrusted_certificate_as_permanent`.

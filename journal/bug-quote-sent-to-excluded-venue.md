@@ -1,6 +1,6 @@
 # A quote went to a venue that its dealer had just excluded
 
-**Found by** reading the dealer's side of the gateway, and shown in a simulation.
+**Found by** a model developer who read the dealer's side of the gateway, and shown in a simulation.
 
 **Cause.** The venue list was checked when a request arrived, but not when it was answered.
 

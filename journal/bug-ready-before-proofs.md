@@ -17,4 +17,4 @@ A quorum's answer would not do, since the other five holders can be exactly the 
 **Cost.** If proofs are already lost, a node of their share that restarts is not ready while any peer is down. Heights of the
 pack that is still open at that time (at most 15) are fetched once it closes, and until then stay in the peers' pending logs.
 
-**Tests.** Both tests of `crates/ledger/settlement/tests/committee/readiness.rs` failed before the fix.
+**Tests.** `fetch_missed_packs_before_readiness_while_an_earlier_pack_awaits_reports` and `withhold_readiness_while_an_unreachable_peer_may_hold_a_missing_pack` failed before the fix.

@@ -6,7 +6,7 @@
 while its book still lacked the replacement's receipts. It also waited for other processes' attempts only at its start.
 
 **Fix.** An attempt's lifetime counts from the block up to which the book is complete. After a gap of one such lifetime in its reads, the issuer repeats the wait of a start.
-Neither depends on the lease, whose holders the settlement nodes remember only in memory.
+Neither depends on the lease, whose holders the settlement nodes can lose with their disks.
 
 **Cost.** An attempt lives up to about 1 s less. An issuer that was cut off for 10 s signs nothing for another 10 s.
 

@@ -1,7 +1,7 @@
 # A gateway or issuer signed without its lease
 
 - **Found by:** an independent model tester of the recorded load. Another suspected by reading that a paused issuer could mint a
-  batch twice, which was not reproduced.
+  batch twice, which [a later tester showed](bug-returning-issuer-minted-twice.md).
 - **Symptom:** a disconnected gateway returned, and traded an order that its replacement had reported as finally cancelled.
 - **Cause:** a process ran until six nodes refused its lease, and its ledger client usually reconnected before they did.
 - **Fix:** a process holds the lease only while 11 grants are unexpired, counted from when it sent each request. Without it, the

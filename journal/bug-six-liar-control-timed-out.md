@@ -1,6 +1,6 @@
 # The control with six liars failed under load
 
-**Found by** a test run on a loaded machine. Its log was not kept, and 25 runs at a load average of 85 to 165 did not repeat the failure. They took 3 to 78 s, of a
+**Found by** a model developer's test run on a loaded machine. Its log was not kept, and 25 runs at a load average of 85 to 165 did not repeat the failure. They took 3 to 78 s, of a
 timeout of 120 s, with a long tail.
 
 **Cause.** The test had a race. With six liars each group of five needs all its members, so a fork happens only if all ten correct nodes form their own notarization
@@ -18,6 +18,8 @@ The seed, the timeout and the expected report are unchanged. At a load average o
 - Sending the deciding votes last, from one link, still left runs of 38 and 40 s among four.
 - Supporting every vote under a correct leader made the nodes skip the liars' views, in 4 of 4 runs.
 - Recognizing a notarized view only by its certificate was too late in 4 of 42 runs. The liars now also count its votes.
+
+**Cost.** None for the product.
 
 **Test.** `detect_the_fork_that_six_liars_cause`.
 

@@ -18,4 +18,6 @@ fresh. Scaling the lifetime by the slowdown would trade at prices up to 32 times
 
 The bound on each attempt's wall time then stopped trading again, which is [another bug](bug-wall-time-bound-on-a-slow-committee.md).
 
+**Cost.** On a slow committee, a leader proposes a batch that is older by that delay. CPU time was not measured.
+
 **Test.** `discount_a_steady_certification_delay_but_not_a_halt`.

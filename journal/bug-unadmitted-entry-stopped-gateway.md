@@ -6,4 +6,5 @@
 - **Cause:** an entry counted as admitted by its id alone, and its different address was an error of the whole file.
 - **Fix:** an entry whose id the market lists with another address at another gateway is not admitted, for the core and for
   tokens.
+- **Cost:** not measured.
 - **Test:** `gateway::ignore_an_entry_whose_id_is_admitted_at_another_gateway`.
