@@ -9,7 +9,7 @@
 **Fix.** The acceptor also compares ValidUntilTime, and answers `297=5`.
 
 **Failed attempt.** Comparing `lifetime_ms` in the gateway refused true copies, whose remaining lifetime is shorter (`bug-price-copy-refused.md`).
-Only an absolute time tells a copy from a change, so REST does not compare it, as for orders.
+Only an absolute time tells a copy from a change, so REST did not compare it. [A later fix](bug-repeated-quote-kept-its-lifetime.md) moved the comparison to the gateway.
 
 **Cost.** None.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `answer_the_copy_of_a_price_whatever_lifetime_it_has_left` in `price_requests.rs`.
+**Test.** `count_a_lifetime_from_the_first_quote_that_the_core_does_not_refuse` in `crates/member/fix/tests/fix`. A copy [now states the first lifetime](bug-repeated-quote-kept-its-lifetime.md).

@@ -71,7 +71,6 @@ pub(crate) enum Purpose {
         request_id: Digest,
         quote_id: String,
         is_copy: bool,
-        expiry: Option<UtcTimestamp>,
     },
     Decline,
     /// Announces an order that waits for the catch-up.

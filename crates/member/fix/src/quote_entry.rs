@@ -5,7 +5,7 @@ use vireo_market::{Date, MemberId, invert_side};
 use vireo_protocol::Side;
 
 use crate::{
-    codec::{Message, tag},
+    codec::{Message, UtcTimestamp, tag},
     context::Context,
     instruments::{NO_SYMBOL, format_side, get_dealt_currency},
     terms::{
@@ -32,7 +32,7 @@ const SINGLE_LINE_ONLY_TAGS: [u32; 11] = [
 
 pub(crate) struct NewQuote {
     pub prices: Vec<u64>,
-    pub lifetime_ms: Option<u64>,
+    pub expiry: Option<UtcTimestamp>,
 }
 
 pub(crate) fn decode_quote(
@@ -55,10 +55,7 @@ pub(crate) fn decode_quote(
         }
         _ => decode_package_prices(context, request, quote)?,
     };
-    Ok(NewQuote {
-        prices,
-        lifetime_ms: expiry.map(|expiry| expiry.0.saturating_sub(context.get_market_time().0)),
-    })
+    Ok(NewQuote { prices, expiry })
 }
 
 fn decode_package_prices(

@@ -192,8 +192,8 @@ impl Member {
             Purpose::Cancellation { order_id, cancellation_id } => {
                 self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)
             }
-            Purpose::Quote { request_id, quote_id, is_copy, expiry } => {
-                self.handle_quote_reply(context, request_id, &quote_id, is_copy, expiry, reply)
+            Purpose::Quote { request_id, quote_id, is_copy } => {
+                self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
             }
             Purpose::Prices { request_id } => self.report_prices(context, &request_id, reply),
             Purpose::Decline | Purpose::Hold => {}

@@ -45,8 +45,10 @@ struct OpenRequest {
     quote_id: Option<String>,
     /// Whether the core has taken that quote as the request's answer.
     is_answered: bool,
-    /// The ValidUntilTime of that answer.
-    expiry: Option<UtcTimestamp>,
+    /// The quotes that the core has taken, or has yet to answer.
+    unrefused_count: usize,
+    /// The lifetimes of all those count from this Unix time, so that equal expiries give equal lifetimes.
+    lifetime_start_ms: u64,
 }
 
 #[derive(Default)]
@@ -76,7 +78,13 @@ impl Member {
             arrivals.push_back((end_ms, request.request_id));
             open.insert(
                 request.request_id,
-                OpenRequest { request, quote_id: None, is_answered: false, expiry: None },
+                OpenRequest {
+                    request,
+                    quote_id: None,
+                    is_answered: false,
+                    unrefused_count: 0,
+                    lifetime_start_ms: 0,
+                },
             );
         } else if context.is_reconnection_period {
             undelivered.push(request);
@@ -105,14 +113,18 @@ impl Member {
             return Ok(());
         };
         match decode_quote(context, &self.identity.member, &open.request, message) {
-            Ok(NewQuote { prices, lifetime_ms }) => {
-                let expiry = message.find_timestamp(tag::VALID_UNTIL_TIME)?;
+            Ok(NewQuote { prices, expiry }) => {
+                if open.unrefused_count == 0 {
+                    open.lifetime_start_ms = context.get_market_time().0;
+                }
+                open.unrefused_count += 1;
+                let lifetime_ms = expiry.map(|expiry| expiry.0.saturating_sub(open.lifetime_start_ms));
                 open.quote_id.get_or_insert_with(|| quote_id.to_owned());
                 let (member, request_id) = (self.identity.member.clone(), open.request.request_id);
                 let call = Call::Quote { member, request_id, prices, lifetime_ms };
                 self.start_call(
                     context,
-                    Purpose::Quote { request_id, quote_id: quote_id.to_owned(), is_copy, expiry },
+                    Purpose::Quote { request_id, quote_id: quote_id.to_owned(), is_copy },
                     call,
                 );
             }
@@ -148,20 +160,22 @@ impl Member {
         request_id: Digest,
         quote_id: &str,
         is_copy: bool,
-        expiry: Option<UtcTimestamp>,
         mut reply: Result<Reply, ApiError>,
     ) {
         match (self.requests.open.get_mut(&request_id), &reply) {
             // After a timeout the quote may be live, so it is not reported as refused.
             (_, Err(ApiError { code: ErrorCode::Timeout, .. })) => return,
             (Some(open), Ok(_)) if !open.is_answered => {
-                (open.quote_id, open.is_answered, open.expiry) = (Some(quote_id.to_owned()), true, expiry)
+                (open.quote_id, open.is_answered) = (Some(quote_id.to_owned()), true)
             }
-            // The core compares only the prices, so it takes another quote for a copy of the first.
-            (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) || open.expiry != expiry => {
+            // The core compares no QuoteID, so it takes another quote for a copy of the first.
+            (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) => {
                 reply = Err(ApiError::new(ErrorCode::Conflict, "QuoteReqID has another answer"))
             }
-            (Some(open), Err(_)) if !open.is_answered => drop(open.quote_id.take_if(|id| id == quote_id)),
+            (Some(open), Err(_)) if !open.is_answered => {
+                open.unrefused_count = open.unrefused_count.saturating_sub(1);
+                open.quote_id.take_if(|id| id == quote_id);
+            }
             _ => {}
         }
         match reply {

@@ -27,6 +27,8 @@ pub struct ModelGateway {
     events: Vec<MemberEvent>,
     /// The quotes and declines, in order.
     pub answers: Vec<Call>,
+    /// That of the first quote which each request has taken.
+    quote_lifetimes_ms: BTreeMap<Digest, Option<u64>>,
     pub quote_reply: Result<QuoteState, ApiError>,
     pub order_error: Option<ErrorCode>,
     /// Replaces the accrued interest of each line.
@@ -55,6 +57,7 @@ impl ModelGateway {
             epoch: 1,
             events,
             answers,
+            quote_lifetimes_ms: BTreeMap::new(),
             quote_reply,
             order_error: None,
             accrued: None,
@@ -140,6 +143,11 @@ impl ModelGateway {
             Call::PollEvents(poll) => Ok(Reply::Events(self.poll_events(&poll)?)),
             Call::Quote { .. } | Call::Decline { .. } => {
                 self.answers.push(call.clone());
+                if let (Call::Quote { request_id, lifetime_ms, .. }, Ok(_)) = (call, &self.quote_reply)
+                    && self.quote_lifetimes_ms.entry(*request_id).or_insert(*lifetime_ms) != lifetime_ms
+                {
+                    return Some(Err(ApiError::new(ErrorCode::Conflict, "QuoteReqID has another answer")));
+                }
                 self.quote_reply.clone().map(Reply::Quote)
             }
             _ => panic!("the acceptor made an unexpected call"),

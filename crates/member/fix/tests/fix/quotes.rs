@@ -289,3 +289,28 @@ fn refuse_a_second_quote_that_differs_only_in_its_expiry() {
         fixture.advance_time(100);
     }
 }
+
+#[test]
+fn count_a_lifetime_from_the_first_quote_that_the_core_does_not_refuse() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Buy)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    let quote = format!("{}|62={}", format_quote("Q1"), UtcTimestamp(fixture.time.utc.0 + 5_000));
+    fixture.gateway.quote_reply = Err(ApiError::new(ErrorCode::InvalidArgument, "invalid"));
+    fixture.send_message(&mut dealer, &quote);
+    fixture.expect_messages(&dealer, &["35=AI|297=5"]);
+    fixture.gateway.quote_reply = Ok(QuoteState::Sent);
+
+    for _ in 0..2 {
+        fixture.advance_time(100);
+        fixture.send_message(&mut dealer, &quote);
+    }
+
+    fixture.expect_messages(&dealer, &[]);
+    let lifetimes_ms = fixture.gateway.answers.iter().map(|call| match call {
+        Call::Quote { lifetime_ms, .. } => *lifetime_ms,
+        _ => None,
+    });
+    assert_eq!(lifetimes_ms.collect::<Vec<_>>(), [5_000, 4_900, 4_900].map(Some));
+}

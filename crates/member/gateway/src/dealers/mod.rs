@@ -65,6 +65,8 @@ struct Answer {
     is_wait_reported: bool,
     /// Empty for a decline.
     prices: Vec<u64>,
+    /// The `lifetime_ms` that the dealer stated with `prices`.
+    stated_lifetime_ms: Option<u64>,
     /// The expiry of the quote, which is no later than that of the request.
     expiry_ms: u64,
     /// When the dealer's quote was accepted.

@@ -14,14 +14,12 @@ use super::{
     Dealers, QuoteCall,
     client_limits::Pair,
     controls::{check_lifetime, find_broken_limit},
+    quotes::check_repeated_answer,
     requests::{EXPIRY_TOLERANCE_MS, FORGERY_BUDGET, MIN_EXPIRY_MARGIN_MS},
 };
 use crate::{
     accounts::AccountIndex,
-    api::{
-        ApiError, DeclineReason, ErrorCode, EventKind, OrderAlias, QuoteRequest, QuoteState, Reply,
-        RequestedLine,
-    },
+    api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, QuoteState, Reply, RequestedLine},
     context::{CallResult, Context, create_argument_error},
 };
 
@@ -43,6 +41,8 @@ struct ReceivedRequest {
     state: Option<QuoteState>,
     /// Without prices for a decline.
     offer: PriceOffer,
+    /// The `lifetime_ms` that the dealer stated with the prices of `offer`.
+    stated_lifetime_ms: Option<u64>,
     /// Whether an attempt of the client's order has been answered with `offer`.
     is_accepted: bool,
     /// The ledger time at which the request is forgotten.
@@ -147,9 +147,11 @@ impl Prices {
         {
             return Err(create_argument_error(format!("prices must be {} positive values", lines.len())));
         }
-        let (prices, lifetime_ms) = quote.map(|quote| (quote.prices, quote.lifetime_ms)).unwrap_or_default();
         if received.state.is_none() {
+            let (prices, lifetime_ms) =
+                quote.map(|quote| (quote.prices, quote.lifetime_ms)).unwrap_or_default();
             check_lifetime(&context.market, "lifetime_ms", lifetime_ms)?;
+            received.stated_lifetime_ms = lifetime_ms;
             let (dealer, ledger_time_ms) = (received.pair.0, context.estimate_ledger_time_ms());
             let limits = &context.accounts[dealer].controls.limits;
             let has_relay = received.relays.iter().any(|relay| is_relay_trusted(context, dealer, relay));
@@ -171,11 +173,8 @@ impl Prices {
                 }
             });
             received.relays.iter().for_each(|relay| received.send_answer(context, (*relay, request_id)));
-        } else if received.offer.prices != prices {
-            return Err(ApiError::new(
-                ErrorCode::Conflict,
-                format!("request_id {request_id} has another answer"),
-            ));
+        } else {
+            check_repeated_answer(&request_id, (&received.offer.prices, received.stated_lifetime_ms), quote)?;
         }
         Ok(received.state.map(Reply::Quote))
     }
@@ -351,6 +350,7 @@ impl Dealers {
                 relays: [relay].into(),
                 state: None,
                 offer,
+                stated_lifetime_ms: None,
                 is_accepted: false,
                 removal_ms,
             },

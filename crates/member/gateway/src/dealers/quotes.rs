@@ -89,16 +89,13 @@ impl Dealers {
             return Ok(());
         }
         if answer.state.is_some() {
-            return (answer.prices == quote.map(|quote| quote.prices).unwrap_or_default())
-                .then_some(())
-                .ok_or_else(|| {
-                    ApiError::new(ErrorCode::Conflict, format!("request_id {digest} has another answer"))
-                });
+            return check_repeated_answer(&digest, (&answer.prices, answer.stated_lifetime_ms), quote);
         }
         // A quote from before this gateway started has traded, so no state of a second answer would be true.
         if answer.has_traded || answer.is_withheld {
             return Err(create_closed_error(&digest));
         }
+        answer.stated_lifetime_ms = quote.as_ref().and_then(|quote| quote.lifetime_ms);
         let order_alias = answer.order_alias;
         let is_accepted_price = answer.price_request_id.is_some();
         let is_late = answer.is_closed();
@@ -471,6 +468,19 @@ impl Dealers {
             answer.state = Some(state);
         }
     }
+}
+
+/// Fails unless `quote` repeats the first answer, whose `prices` are empty if it was a decline.
+pub(super) fn check_repeated_answer(
+    request_id: &Digest,
+    (prices, lifetime_ms): (&[u64], Option<u64>),
+    quote: Option<QuoteCall>,
+) -> Result<(), ApiError> {
+    let is_equal =
+        quote.map_or(prices.is_empty(), |quote| quote.prices == prices && quote.lifetime_ms == lifetime_ms);
+    is_equal.then_some(()).ok_or_else(|| {
+        ApiError::new(ErrorCode::Conflict, format!("request_id {request_id} has another answer"))
+    })
 }
 
 fn create_closed_error(digest: &Digest) -> ApiError {

@@ -286,6 +286,7 @@ impl Dealers {
                 state: None,
                 is_wait_reported: false,
                 prices: Vec::new(),
+                stated_lifetime_ms: None,
                 expiry_ms: open.expiry_ms,
                 quoted_ms: 0,
                 lease: None,

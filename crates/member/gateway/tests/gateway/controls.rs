@@ -157,6 +157,18 @@ fn decline_open_requests_and_refuse_new_orders_with_the_kill_switch() {
 }
 
 #[test]
+fn refuse_a_repeated_quote_with_another_lifetime() {
+    let mut fixture = Fixture::new_funded(7);
+    let request_id = wait_for_request(&mut fixture, &create_order("a", MILLION, Mode::Proven));
+
+    let errors = [Some(5_000), Some(5_000), Some(4_000), None].map(|lifetime_ms| {
+        send_quote(&mut fixture, request_id, &["100"], lifetime_ms).err().map(|error| error.code)
+    });
+
+    assert_eq!(errors, [None, None, Some(ErrorCode::Conflict), Some(ErrorCode::Conflict)]);
+}
+
+#[test]
 fn sign_and_report_the_shorter_expiry_of_a_quote() {
     let mut fixture = Fixture::new_funded(7);
     let lifetime_ms = fixture.network.market.quote_timeout_ms + MIN_QUOTE_MARGIN_MS;

@@ -275,7 +275,7 @@ fn ask_a_silent_dealer_again_for_a_request_that_is_repeated_after_a_restart() {
 }
 
 #[test]
-fn answer_the_copy_of_a_price_whatever_lifetime_it_has_left() {
+fn answer_the_copy_of_a_price_and_refuse_it_with_another_lifetime() {
     let mut fixture = Fixture::new_funded(12);
     request_prices(&mut fixture, "a");
     let (member, prices) = (parse_member(DEALERS[1]), vec![fixture.get_bond().parse_price("99.5").unwrap()]);
@@ -286,10 +286,12 @@ fn answer_the_copy_of_a_price_whatever_lifetime_it_has_left() {
         })
         .unwrap();
 
-    let reply =
-        fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: Some(1) });
+    let replies = [None, Some(3_000)].map(|lifetime_ms| {
+        let call = Call::Quote { member: member.clone(), request_id, prices: prices.clone(), lifetime_ms };
+        fixture.send_call(DEALERS[1], call).map_err(|error| error.code)
+    });
 
-    assert_eq!(reply, Ok(Reply::Quote(QuoteState::Sent)));
+    assert_eq!(replies, [Ok(Reply::Quote(QuoteState::Sent)), Err(ErrorCode::Conflict)]);
 }
 
 fn check_second_acceptance(has_lost_disk: bool) {
