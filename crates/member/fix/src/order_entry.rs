@@ -69,12 +69,11 @@ pub(crate) fn decode_order(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
         ));
     }
-    let reference = message.find_free_text(tag::TEXT)?.unwrap_or_default();
+    let reference = decode_reference(message)?;
     let dealers = decode_counterparties(message, member)?;
     let currency_values = decode_currency_values(message)?;
     // The gateway checks these too, but only after the order has taken space in the log and in memory.
     for (tag, count, max_count) in [
-        (tag::TEXT, reference.len(), MAX_REFERENCE_BYTES),
         (tag::NO_LEGS, lines.len(), MAX_LINES_PER_ORDER),
         (tag::NO_PARTY_IDS, dealers.len(), MAX_QUOTES_PER_ORDER),
         (tag::NO_CURRENCY_VALUES, currency_values.len(), MAX_LINES_PER_ORDER),
@@ -101,6 +100,15 @@ pub(crate) fn decode_order(
         limit_to_trade_date(&context.market, now_ms, &mut order)?;
     }
     if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
+}
+
+/// Returns Text (58) as the dealers see it. The limit applies to the bytes as sent, which U+FFFD can outgrow.
+fn decode_reference(message: &Message) -> Result<String, TermsError> {
+    let bytes = message.find_bytes(tag::TEXT)?.unwrap_or_default();
+    check_count("length", bytes.len(), 0, MAX_REFERENCE_BYTES)
+        .map_err(|error| create_value_error(tag::TEXT, error))?;
+    let text = String::from_utf8_lossy(bytes);
+    Ok(text[..text.floor_char_boundary(MAX_REFERENCE_BYTES)].to_owned())
 }
 
 /// Shortens the lifetime of `order` if the trade date of `now_ms` ends before it.
@@ -134,7 +142,7 @@ pub(crate) fn decode_price_request(
     decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
     Ok(NewOrder {
         order_id: message.get_identifier(id_tag)?.to_owned(),
-        reference: message.find_free_text(tag::TEXT)?.unwrap_or_default(),
+        reference: decode_reference(message)?,
         lines: vec![decode_single_line(context, message)?],
         dealers: decode_counterparties(message, member)?,
         mode: Mode::Proven,

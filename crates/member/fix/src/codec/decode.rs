@@ -160,15 +160,6 @@ impl<'a> Message<'a> {
         text.map_err(|_| FieldError::new(tag, RejectReason::InvalidFormat))
     }
 
-    /// Returns optional free text, which is UTF-8 or else ISO 8859-1, the default of FIX.
-    pub fn find_free_text(&self, tag: u32) -> Result<Option<String>, FieldError> {
-        let decode_text = |bytes: &[u8]| {
-            String::from_utf8(bytes.to_vec())
-                .unwrap_or_else(|_| bytes.iter().copied().map(char::from).collect())
-        };
-        Ok(self.find_bytes(tag)?.map(decode_text))
-    }
-
     pub fn find_bytes(&self, tag: u32) -> Result<Option<&'a [u8]>, FieldError> {
         let mut values = self.fields.iter().filter(|field| field.0 == tag).map(|field| field.1);
         let value = match (values.next(), values.next()) {

@@ -90,15 +90,22 @@ fn accept_a_cusip_only_if_it_names_the_listed_bond() {
 fn accept_free_text_and_a_trader_name_in_iso_8859_1() {
     let mut fixture = Fixture::new();
     let client = fixture.start_session(CLIENT);
-    let fields = format!("{FX_ORDER}|11=A1|58=Z~rich|453=1|448=M~ller|452=11");
-    let mut frame = create_frame(&fixture.add_header(&client, 2, &fields));
-    frame.truncate(frame.len() - "10=000|".len());
-    frame.iter_mut().filter(|byte| **byte == b'~').for_each(|byte| *byte = 0xfc);
+    let cases = [
+        ("Z~rich".to_owned(), "Z\u{fffd}rich".to_owned()),
+        ("Zürich".to_owned(), "Zürich".to_owned()),
+        ("~".repeat(128), "\u{fffd}".repeat(42)),
+    ];
+    for (sequence, (text, expected)) in (2..).zip(cases) {
+        let fields = format!("{FX_ORDER}|11=A{sequence}|58={text}|453=1|448=M~ller|452=11");
+        let mut frame = create_frame(&fixture.add_header(&client, sequence, &fields));
+        frame.truncate(frame.len() - "10=000|".len());
+        frame.iter_mut().filter(|byte| **byte == b'~').for_each(|byte| *byte = 0xfc);
 
-    fixture.deliver_input(Input::Received(client.connection, append_checksum(frame)));
+        fixture.deliver_input(Input::Received(client.connection, append_checksum(frame)));
 
-    fixture.expect_messages(&client, &["150=0"]);
-    assert_eq!(fixture.gateway.get_terms("A1").reference, "Zürich");
+        fixture.expect_messages(&client, &["150=0"]);
+        assert_eq!(fixture.gateway.get_terms(&format!("A{sequence}")).reference, expected);
+    }
 }
 
 #[test]
