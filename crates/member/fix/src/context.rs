@@ -3,15 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
-use vireo_gateway::api::{Call, NewOrder};
+use vireo_gateway::api::Call;
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
-use crate::{
-    codec::UtcTimestamp, instruments::Instruments, reports::Subject, storage::LogWriter,
-    terms::OrderRejectReason,
-};
+use crate::{codec::UtcTimestamp, instruments::Instruments, storage::LogWriter};
 
 /// The driver never reuses one.
 pub type ConnectionId = u64;
@@ -51,21 +48,11 @@ pub(crate) enum Purpose {
         nullifier: Nullifier,
         submission_id: u64,
     },
-    Status {
-        order_id: String,
-        request_id: Option<String>,
-        subject: Subject,
-    },
-    /// Compares a possible duplicate with the gateway's order of that id. Without one, `rejection` is sent, if any.
-    Original {
-        order: NewOrder,
-        subject: Subject,
-        rejection: Option<(OrderRejectReason, String)>,
-    },
-    /// Reads the status for the OrderCancelReject of `cancellation_id`.
-    Cancellation {
-        order_id: String,
-        cancellation_id: String,
+    Query {
+        id: u64,
+        nullifier: Nullifier,
+        /// Whether the session had the order open when the call started.
+        was_order_open: bool,
     },
     Quote {
         request_id: Digest,

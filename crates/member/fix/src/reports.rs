@@ -4,6 +4,7 @@
 
 use std::fmt::Display;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_gateway::api::{Failure, NewOrder, OrderState, TradeLine, TradeStage, TradeStatus};
 use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId, invert_side};
 use vireo_protocol::{Nullifier, Party, Side};
@@ -47,6 +48,7 @@ impl Status {
 }
 
 /// What an order-level report is about.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Subject {
     Line {
         instrument: InstrumentId,
@@ -58,7 +60,8 @@ pub(crate) enum Subject {
     /// The terms are unknown, so the report repeats the request's.
     Unknown {
         symbol: String,
-        side: char,
+        /// An ASCII character.
+        side: u8,
     },
 }
 
@@ -73,15 +76,15 @@ impl Subject {
     }
 
     pub fn create_undisclosed() -> Self {
-        Self::Unknown { symbol: NO_SYMBOL.to_owned(), side: '7' }
+        Self::Unknown { symbol: NO_SYMBOL.to_owned(), side: b'7' }
     }
 
     pub fn from_message(message: &Message) -> Self {
-        let side = message.find_echo(tag::SIDE).and_then(|side| side.parse().ok());
+        let side = message.find_echo(tag::SIDE).and_then(|side| side.parse::<char>().ok());
         Self::Unknown {
             symbol: message.find_echo(tag::SYMBOL).unwrap_or(NO_SYMBOL).to_owned(),
             // Side 7 is "undisclosed".
-            side: side.filter(|side| matches!(side, '1'..='9' | 'A'..='G')).unwrap_or('7'),
+            side: side.filter(|side| matches!(side, '1'..='9' | 'A'..='G')).unwrap_or('7') as u8,
         }
     }
 
@@ -233,7 +236,7 @@ impl<'a> OrderReporter<'a> {
                 (body.add_field(tag::MULTI_LEG_REPORTING_TYPE, 3), Some("1".to_owned()), None)
             }
             Subject::Unknown { symbol, side } => {
-                (body.add_field(tag::SYMBOL, symbol).add_field(tag::SIDE, side), None, None)
+                (body.add_field(tag::SYMBOL, symbol).add_field(tag::SIDE, char::from(*side)), None, None)
             }
         };
         let select_quantity = |is_selected: bool| quantity.as_deref().filter(|_| is_selected).unwrap_or("0");

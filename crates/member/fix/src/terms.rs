@@ -1,5 +1,6 @@
 //! Decodes the fields that orders and quotes share, and refuses a value that the trade would not meet.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::{BondInstrument, CouponRate, Date, Instrument, InstrumentKind, MemberId};
 
 use crate::{
@@ -23,7 +24,8 @@ const COUNTERPARTY_ROLES: [u64; 3] = [1, 17, 35];
 const INFORMATIONAL_ROLES: [u64; 7] = [7, 11, 12, 13, 16, 36, 37];
 
 /// Values of OrdRejReason (103).
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 pub(crate) enum OrderRejectReason {
     UnknownSymbol = 1,
     UnknownOrder = 5,

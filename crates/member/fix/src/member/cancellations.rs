@@ -1,12 +1,12 @@
 //! OrderCancelRequests. One is logged with its order, whose submissions become cancellations from then on.
 
-use vireo_gateway::api::{ApiError, Call, ErrorCode, OrderState, Reply};
+use vireo_gateway::api::{ApiError, ErrorCode, OrderState, Reply};
 use vireo_protocol::Nullifier;
 
-use super::{Member, StoredOrder, stored_order::Phase};
+use super::{Member, Query, StoredOrder};
 use crate::{
     codec::{Body, FieldError, Message, MessageType, tag},
-    context::{Context, Purpose},
+    context::Context,
     reports::Status,
 };
 
@@ -51,26 +51,25 @@ impl Member {
         let order_id = message.get_identifier(tag::ORIG_CL_ORD_ID)?;
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let stored = self.orders.get_order(&nullifier).cloned();
-        let create_reject =
-            |status, reason| create_cancel_reject(nullifier, order_id, cancellation_id, status, reason);
         let report = match &stored {
             _ if message.find_text(tag::ORDER_ID)?.is_some_and(|id| id != nullifier.to_string()) => {
-                create_reject(Status::Rejected, CancelRejectReason::UnknownOrder)
+                create_cancel_reject(
+                    nullifier,
+                    order_id,
+                    cancellation_id,
+                    Status::Rejected,
+                    CancelRejectReason::UnknownOrder,
+                )
             }
             Some(stored) if stored.cancellation_id.as_deref() == Some(cancellation_id) => {
-                self.answer_repetition(context, stored.create_subject(), order_id);
+                self.request_status(context, stored.create_subject(), order_id, None);
                 return Ok(());
             }
-            // An unacknowledged order may have ended long ago, which only the gateway knows.
-            Some(StoredOrder { phase: Phase::Unacknowledged, cancellation_id: Some(_), .. }) => {
+            // The order may have ended, which only the gateway knows.
+            Some(StoredOrder { cancellation_id: Some(_), .. }) => {
                 let (order_id, cancellation_id) = (order_id.to_owned(), cancellation_id.to_owned());
-                let call =
-                    Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
-                self.start_call(context, Purpose::Cancellation { order_id, cancellation_id }, call);
+                self.start_query(context, Query::Cancellation { order_id, cancellation_id });
                 return Ok(());
-            }
-            Some(stored) if stored.cancellation_id.is_some() => {
-                create_reject(stored.get_status().0, CancelRejectReason::AlreadyPending)
             }
             None if self.orders.is_full() => {
                 self.refuse_request(context, message, "too many orders are open");

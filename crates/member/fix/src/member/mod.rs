@@ -3,6 +3,7 @@
 mod cancellations;
 mod orders;
 mod prices;
+mod queries;
 mod quotes;
 mod session_start;
 mod stored_order;
@@ -10,6 +11,7 @@ mod trades;
 
 use std::{sync::Arc, time::Duration};
 
+pub(crate) use queries::Query;
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
@@ -18,7 +20,7 @@ use vireo_gateway::{
 };
 use vireo_market::MemberId;
 
-use self::{orders::Orders, quotes::Requests, trades::Trades};
+use self::{orders::Orders, queries::Queries, quotes::Requests, trades::Trades};
 use crate::{
     ConnectionId,
     codec::{FieldError, Message, MessageType, tag},
@@ -39,6 +41,7 @@ pub(crate) struct Member {
     pub session: Session,
     orders: Orders,
     trades: Trades,
+    queries: Queries,
     requests: Requests,
     open_call_count: usize,
     /// Present while the member is logged on.
@@ -52,11 +55,17 @@ pub(crate) struct MemberRecords {
     session: Session,
     orders: Orders,
     trades: Trades,
+    queries: Queries,
 }
 
 impl MemberRecords {
     pub fn new(member: &MemberId) -> Self {
-        Self { session: Session::new(member.clone()), orders: Orders::default(), trades: Trades::default() }
+        Self {
+            session: Session::new(member.clone()),
+            orders: Orders::default(),
+            trades: Trades::default(),
+            queries: Queries::default(),
+        }
     }
 
     pub fn restore_change(&mut self, change: LogRecord, generation: u64) {
@@ -76,6 +85,9 @@ impl MemberRecords {
             LogRecord::Order(nullifier, order) => {
                 self.orders.restore_order(nullifier, order.map(|value| Logged { value, generation }))
             }
+            LogRecord::Query(id, query) => {
+                self.queries.restore_query(id, query.map(|value| Logged { value, generation }))
+            }
             LogRecord::Trade(nullifier, trade) => {
                 self.trades.restore_trade(nullifier, trade.map(|value| Logged { value, generation }))
             }
@@ -86,14 +98,16 @@ impl MemberRecords {
         self.session.renew_records(log, first_generation);
         self.orders.renew_records(log, member, first_generation);
         self.trades.renew_records(log, member, first_generation);
+        self.queries.renew_records(log, member, first_generation);
     }
 }
 
 impl Member {
     pub fn new(index: usize, identity: Arc<Identity>, records: Option<MemberRecords>) -> Self {
-        let MemberRecords { mut session, mut orders, trades } =
+        let MemberRecords { mut session, mut orders, trades, mut queries } =
             records.unwrap_or_else(|| MemberRecords::new(&identity.member));
         session.finish_restoring();
+        queries.finish_restoring();
         // A logged cancellation must reach the gateway before that resumes its order.
         orders.require_submission();
         Self {
@@ -102,6 +116,7 @@ impl Member {
             session,
             orders,
             trades,
+            queries,
             requests: Requests::default(),
             open_call_count: 0,
             session_guard: None,
@@ -118,6 +133,7 @@ impl Member {
         self.session.renew_records(log, first_generation);
         self.orders.renew_records(log, &self.identity.member, first_generation);
         self.trades.renew_records(log, &self.identity.member, first_generation);
+        self.queries.renew_records(log, &self.identity.member, first_generation);
     }
 
     pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message) {
@@ -143,7 +159,7 @@ impl Member {
             _ if self.session.is_full() => {
                 return self.refuse_request(context, message, "too many reports are unconfirmed");
             }
-            _ if self.open_call_count >= MAX_OPEN_CALLS => {
+            _ if self.open_call_count + self.queries.count_queries() >= MAX_OPEN_CALLS => {
                 return self.refuse_request(context, message, "too many requests are open");
             }
             Some(MessageType::NewOrderSingle | MessageType::NewOrderMultileg) => {
@@ -183,14 +199,8 @@ impl Member {
                 self.handle_check_reply(context, submission_id, nullifier, reply)
             }
             Purpose::Order(nullifier) => self.handle_order_reply(context, call_id, nullifier, reply),
-            Purpose::Status { order_id, request_id, subject } => {
-                self.handle_status_reply(context, &order_id, request_id, subject, reply)
-            }
-            Purpose::Original { order, subject, rejection } => {
-                self.handle_original_reply(context, order, subject, rejection, reply)
-            }
-            Purpose::Cancellation { order_id, cancellation_id } => {
-                self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)
+            Purpose::Query { id, nullifier, was_order_open } => {
+                self.handle_query_reply(context, id, nullifier, was_order_open, reply)
             }
             Purpose::Quote { request_id, quote_id, is_copy } => {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
@@ -233,7 +243,7 @@ impl Member {
     /// Starts what the preceding inputs have made due, and logs the counters that they have changed.
     pub fn advance(&mut self, context: &mut Context) {
         self.submit_orders(context);
-        self.repeat_status_requests(context);
+        self.send_due_queries(context);
         self.request_trade_page(context);
         self.session.advance(context);
         self.session_guard = self
@@ -275,7 +285,7 @@ impl Member {
     }
 }
 
-/// An announcement, a check and their submission are one request.
+/// An announcement, a check and their submission are one request. A query counts for as long as it is open.
 fn count_requests(purpose: &Purpose) -> usize {
-    usize::from(!matches!(purpose, Purpose::Check { .. } | Purpose::Hold))
+    usize::from(!matches!(purpose, Purpose::Check { .. } | Purpose::Hold | Purpose::Query { .. }))
 }

@@ -19,7 +19,7 @@ use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderStat
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::{CATCHING_UP_TEXT, Member, StoredOrder, stored_order::Phase};
+use super::{CATCHING_UP_TEXT, Member, Query, StoredOrder, stored_order::Phase};
 use crate::{
     codec::{Body, FieldError, Message, MessageType, tag},
     context::{Context, Purpose},
@@ -37,12 +37,6 @@ const SUBMISSION_RETRY_DELAY_MS: u64 = 20;
 const TIME_DEPENDENT_TAGS: [u32; 5] =
     [tag::TRADE_DATE, tag::COUPON_RATE, tag::MATURITY_DATE, tag::LEG_COUPON_RATE, tag::LEG_MATURITY_DATE];
 
-struct StatusRequest {
-    order_id: String,
-    request_id: Option<String>,
-    subject: Subject,
-}
-
 struct OpenOrder {
     stored: Logged<StoredOrder>,
     /// The submission that has no reply yet.
@@ -57,8 +51,8 @@ struct OpenOrder {
     has_equal_terms: Option<bool>,
     /// The final failure of the gateway's order, if its event arrived before `has_equal_terms` was true.
     early_failure: Option<Failure>,
-    /// Those whose answer would overtake the order's fill or final report. Each counts as an open call.
-    status_requests: Vec<StatusRequest>,
+    /// The queries whose answers would overtake the order's fill or final report.
+    query_ids: Vec<u64>,
 }
 
 impl OpenOrder {
@@ -71,7 +65,7 @@ impl OpenOrder {
             has_original: None,
             has_equal_terms: None,
             early_failure: None,
-            status_requests: Vec::new(),
+            query_ids: Vec::new(),
         }
     }
 
@@ -100,7 +94,6 @@ pub(super) struct Orders {
     lease_ends: BTreeSet<(u64, Nullifier)>,
     /// The open orders that the gateway reports as traded. Each awaits its fill, or else repeats an old order.
     traded: BTreeMap<Nullifier, OrderState>,
-    due_status_requests: Vec<StatusRequest>,
 }
 
 impl Orders {
@@ -123,6 +116,13 @@ impl Orders {
     /// Returns whether the order is open, and may have other terms than the gateway's order of its id.
     pub fn awaits_comparison(&self, nullifier: &Nullifier) -> bool {
         self.open.get(nullifier).is_some_and(|open| open.shares_outcome().is_none())
+    }
+
+    /// Makes query `id` wait for the end of the order, and returns `false` unless that is open and acknowledged.
+    pub fn defer_query(&mut self, nullifier: &Nullifier, id: u64) -> bool {
+        let open =
+            self.open.get_mut(nullifier).filter(|open| open.stored.value.phase != Phase::Unacknowledged);
+        open.map(|open| open.query_ids.push(id)).is_some()
     }
 
     /// Has no effect while a submission of the order is unanswered.
@@ -191,23 +191,12 @@ impl Member {
         };
         let has_terms = original.zip(order.as_ref()).is_some_and(|(stored, order)| stored.has_terms(order));
         let (rejection, subject) = ((!has_terms).then_some(rejection), Subject::from_message(message));
-        // An unacknowledged order may itself conflict with an earlier one, which only the gateway knows.
-        match order.filter(|_| original.is_none_or(|stored| stored.phase == Phase::Unacknowledged)) {
-            Some(order) => self.request_comparison(context, order, subject, rejection),
+        // The open order may itself conflict with another of its id, which only the gateway knows.
+        match order {
+            Some(order) => self.start_query(context, Query::Original { order, subject, rejection }),
             None => self.answer_duplicate(context, order_id, subject, rejection),
         }
         Ok(())
-    }
-
-    fn request_comparison(
-        &mut self,
-        context: &mut Context,
-        order: NewOrder,
-        subject: Subject,
-        rejection: Option<(OrderRejectReason, String)>,
-    ) {
-        let call = Call::CheckOrder { member: self.identity.member.clone(), order: order.clone() };
-        self.start_call(context, Purpose::Original { order, subject, rejection }, call);
     }
 
     pub(super) fn handle_original_reply(
@@ -221,9 +210,6 @@ impl Member {
         let rejection = match reply {
             Ok(Reply::OrderChecked { is_new: false }) => None,
             Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(create_conflict()),
-            Err(ApiError { code: ErrorCode::Timeout, .. }) => {
-                return self.request_comparison(context, order, subject, rejection);
-            }
             _ => rejection,
         };
         self.answer_duplicate(context, &order.order_id, subject, rejection);
@@ -238,7 +224,7 @@ impl Member {
         rejection: Option<(OrderRejectReason, String)>,
     ) {
         let Some((reason, text)) = rejection else {
-            return self.answer_repetition(context, subject, order_id);
+            return self.request_status(context, subject, order_id, None);
         };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let reporter = OrderReporter::new(context, nullifier, order_id, subject);
@@ -524,7 +510,7 @@ impl Member {
         nullifier: Nullifier,
     ) -> Option<Arc<StoredOrder>> {
         let open = self.orders.open.remove(&nullifier)?;
-        self.orders.due_status_requests.extend(open.status_requests);
+        self.queries.due_ids.extend(open.query_ids);
         self.orders.traded.remove(&nullifier);
         self.orders.deferred.remove(&nullifier);
         context.log.append_change(&self.identity.member, LogRecord::Order(nullifier, None));
@@ -542,38 +528,26 @@ impl Member {
         Ok(())
     }
 
-    /// Answers a repeated order or cancellation with the order's status. For an acknowledged order, it repeats what the
-    /// session has last reported. An unacknowledged one may repeat an order that has ended, which only the gateway knows.
-    pub(super) fn answer_repetition(&mut self, context: &mut Context, subject: Subject, order_id: &str) {
-        let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
-        match self.orders.get_order(&nullifier) {
-            Some(stored @ StoredOrder { order: Some(_), .. }) if stored.phase != Phase::Unacknowledged => {
-                self.session.send_report(context, stored.create_status(context, nullifier), false)
-            }
-            _ => self.request_status(context, subject, order_id, None),
-        }
-    }
-
     /// The order may have ended, which the member can learn through another API before this session does.
-    fn request_status(
+    pub(super) fn request_status(
         &mut self,
         context: &mut Context,
         subject: Subject,
         order_id: &str,
         request_id: Option<String>,
     ) {
-        let order_id = order_id.to_owned();
-        let call = Call::GetOrder { member: self.identity.member.clone(), order_id: order_id.clone() };
-        self.start_call(context, Purpose::Status { order_id, request_id, subject }, call);
+        self.start_query(context, Query::Status { order_id: order_id.to_owned(), request_id, subject });
     }
 
-    /// Repeats the status requests that have waited for the reports of orders which have since closed.
-    pub(super) fn repeat_status_requests(&mut self, context: &mut Context) {
-        for StatusRequest { order_id, request_id, subject } in
-            std::mem::take(&mut self.orders.due_status_requests)
-        {
-            self.open_call_count -= 1;
-            self.request_status(context, subject, &order_id, request_id);
+    /// Reports the failure of an acknowledged order, if a lookup has overtaken its event.
+    pub(super) fn report_provisional_failure(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        state: &OrderState,
+    ) {
+        if self.orders.get_order(&nullifier).is_some_and(|stored| stored.phase != Phase::Unacknowledged) {
+            self.update_order(context, nullifier, state.clone());
         }
     }
 
@@ -588,9 +562,6 @@ impl Member {
         let state = match reply {
             Ok(Reply::Order(report)) => Some(report.status.state),
             Err(ApiError { code: ErrorCode::NotFound | ErrorCode::InvalidArgument, .. }) => None,
-            Err(ApiError { code: ErrorCode::Timeout, .. }) => {
-                return self.request_status(context, subject, order_id, request_id);
-            }
             reply => {
                 let body = Body::new(MessageType::BusinessMessageReject)
                     .add_field(tag::REF_MSG_TYPE, MessageType::OrderStatusRequest.as_code())
@@ -603,17 +574,6 @@ impl Member {
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let has_ended =
             matches!(state, Some(OrderState::Traded(_) | OrderState::Failed { is_final: true, .. }));
-        if let Some(open) = self.orders.open.get_mut(&nullifier)
-            && has_ended
-            && open.stored.value.phase != Phase::Unacknowledged
-        {
-            self.open_call_count += 1;
-            return open.status_requests.push(StatusRequest {
-                order_id: order_id.to_owned(),
-                request_id,
-                subject,
-            });
-        }
         let report = match self.orders.get_order(&nullifier) {
             Some(stored @ StoredOrder { order: Some(_), .. }) if !has_ended => {
                 stored.create_status(context, nullifier)

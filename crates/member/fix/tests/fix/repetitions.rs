@@ -1,7 +1,7 @@
 //! Messages that repeat or follow an order get answers that agree with its outcome.
 
 use vireo_fix::Input;
-use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure};
+use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, OrderState};
 use vireo_market::{CommittedUpdate, DateRoll, InstrumentKind, Market, MarketChange, MarketUpdate};
 use vireo_prover::testing::{BOND_ID, create_market_spec};
 
@@ -397,4 +397,82 @@ fn acknowledge_the_cancellation_of_a_conflicting_order_once() {
     let messages = fixture.take_messages(&client);
     let reports = messages.iter().filter(|message| message.matches_pattern("35=8"));
     assert_eq!(reports.map(|report| report.get_value(150)).collect::<Vec<_>>(), ["8", "4"]);
+}
+
+#[test]
+fn answer_a_duplicate_and_a_second_cancellation_after_the_fill_that_the_gateway_already_has() {
+    for (request, answer) in [
+        (format!("{BOND_ORDER}|11=A1|20001=O"), "150=I|39=2"),
+        ("35=F|11=C1|41=A1".to_owned(), "150=I|39=2"),
+        ("35=F|11=C2|41=A1".to_owned(), "35=9|11=C2|39=2|102=0"),
+    ] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.submit_order(&mut client, "A1");
+        fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+        fixture.expect_messages(&client, &["150=6"]);
+        fixture.gateway.get_status("A1").state = OrderState::Open;
+        fixture.gateway.start_trade("A1", "99.5");
+
+        fixture.send_message(&mut client, &request);
+        fixture.answer_call(fixture.calls.len() - 1);
+
+        fixture.expect_messages(&client, &["150=F", "35=9|11=C1", answer]);
+    }
+}
+
+#[test]
+fn answer_a_status_request_with_a_provisional_failure_whose_event_is_delayed() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::Cancelled, false);
+
+    fixture.send_message(&mut client, "35=H|11=A1");
+    fixture.answer_call(fixture.calls.len() - 1);
+
+    fixture.expect_messages(&client, &["150=6|58=cancelled", "150=I|39=6"]);
+}
+
+#[test]
+fn report_no_open_status_after_a_fill_that_has_overtaken_its_lookup() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.send_message(&mut client, "35=H|11=A1");
+    let (call_id, call) = fixture.calls.pop_back().unwrap();
+    let reply = fixture.gateway.answer_call(&call).unwrap();
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.expect_messages(&client, &["150=F"]);
+
+    fixture.deliver_input(Input::Reply(call_id, reply));
+
+    fixture.expect_messages(&client, &["150=I|39=2"]);
+}
+
+#[test]
+fn answer_each_lookup_once_although_crashes_interrupt_it() {
+    for (request, answer) in [
+        ("35=H|11=A1|790=S1".to_owned(), "150=I|39=2|790=S1"),
+        (format!("{FX_ORDER}|11=A1|75=20270127"), "150=I|39=2"),
+        (format!("{FX_ORDER}|11=A2|75=20270127"), "150=8|11=A2|103=11"),
+    ] {
+        let mut fixture = Fixture::with_generation_bytes(500);
+        let mut client = fixture.start_session(CLIENT);
+        settle_order(&mut fixture, &mut client, &format!("{FX_ORDER}|11=A1"));
+        fixture.gateway.is_catching_up = true;
+        fixture.send_message(&mut client, &request);
+        // The log thus deletes the generation of the request.
+        for _ in 0..100 {
+            fixture.send_message(&mut client, "35=0");
+            fixture.run_until_idle();
+        }
+
+        for expected in [&["35=A"][..], &["35=A", answer], &["35=A"]] {
+            fixture.restart_process();
+            fixture.log_on(&mut client, "");
+            fixture.expect_messages(&client, expected);
+            fixture.gateway.is_catching_up = false;
+        }
+    }
 }
