@@ -336,11 +336,14 @@ impl Acceptor {
 
     fn handle_logon(&mut self, id: ConnectionId, logon: &Message) {
         let sender = logon.find_echo(tag::SENDER_COMP_ID).unwrap_or_default();
+        let token = logon.get_text(tag::PASSWORD).unwrap_or_default();
         let identity =
-            (logon.get_text(tag::PASSWORD).ok().and_then(|token| self.credentials.authenticate(token)))
-                .filter(|identity| identity.member.as_str() == sender);
+            self.credentials.authenticate(token).filter(|identity| identity.member.as_str() == sender);
         let reason = match identity.map(|identity| self.member_indexes[&identity.member]) {
             _ if logon.get_type() != Some(MessageType::Logon) => "the first message must be a Logon",
+            None if self.credentials.is_awaiting_admission(token) => {
+                "the gateway has not read the member's admission yet; log on again later"
+            }
             None => "Password (554) is not a token of the member in SenderCompID (49)",
             Some(index) if self.members[index].session.get_connection().is_some() => {
                 "the session is already logged on"

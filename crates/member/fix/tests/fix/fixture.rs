@@ -22,6 +22,8 @@ use crate::{
 
 pub const CLIENT: &str = "client-0";
 pub const OTHER_CLIENT: &str = "client-1";
+/// The market does not list it.
+pub const UNADMITTED_CLIENT: &str = "unadmitted-client";
 pub const DEALER: &str = "dealer-0";
 /// An order without its ClOrdID.
 pub const BOND_ORDER: &str = "35=D|55=[N/A]|48=US91282CLF67|22=4|54=1|38=100|40=1";
@@ -137,7 +139,8 @@ impl Fixture {
 
     /// Restarts with a gateway that hosts only [`OTHER_CLIENT`] until the next [`Self::change_market`].
     pub fn restart_before_admissions(&mut self) {
-        let members = MembersFile::new(vec![create_hosted_member(OTHER_CLIENT)], Vec::new());
+        let members = [OTHER_CLIENT, UNADMITTED_CLIENT].map(create_hosted_member);
+        let members = MembersFile::new(members.into(), Vec::new());
         let credentials = Credentials::new(&self.config.market, &members, &Default::default()).unwrap();
         let all_credentials = std::mem::replace(&mut self.config.credentials, Arc::new(credentials));
         self.restart_process();

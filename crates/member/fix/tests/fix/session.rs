@@ -394,3 +394,15 @@ fn resend_from_the_next_expected_number_of_a_logon() {
     fixture.log_on(&mut client, "|789=4");
     fixture.expect_messages(&client, &["35=A|34=4"]);
 }
+
+#[test]
+fn tell_a_member_whose_admission_is_unread_to_log_on_again() {
+    let mut fixture = Fixture::new();
+    fixture.restart_before_admissions();
+    let mut client = Peer { member: UNADMITTED_CLIENT, connection: 0, next_sequence: 1 };
+
+    fixture.log_on(&mut client, "|141=Y");
+
+    let logout = "35=5|58=the gateway has not read the member's admission yet; log on again later";
+    fixture.expect_messages(&client, &[logout]);
+}
