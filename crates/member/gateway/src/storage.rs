@@ -76,6 +76,8 @@ pub(crate) enum LogRecord {
     FailureReplicated(FinalFailure),
     /// It is repeated in each generation, since no checkpoint holds it.
     Replicated(ReplicaProgress),
+    /// The account's kill switch was on until this Unix time. It too is repeated in each generation.
+    KillSwitchEnded(PublicKey, u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -272,6 +274,9 @@ pub(crate) fn recover_state(
             LogRecord::Replicated(progress) => {
                 context.log.replica_progress = progress.clone();
                 context.replicas.restore_progress(progress);
+            }
+            LogRecord::KillSwitchEnded(key, end_ms) => {
+                context.log.kill_switch_end_times_ms.insert(key, end_ms);
             }
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),

@@ -99,6 +99,11 @@ impl GatewayCore {
         is_cancelled: bool,
     ) -> CallResult {
         let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
+        // A duplicate must not cancel an original that followed the kill switch.
+        let is_cancelled = is_cancelled
+            || (context.has_kill_switch_missed(account, &order)
+                && orders.check_order(context, account, &order)
+                    == Ok(Some(Reply::OrderChecked { is_new: true })));
         let result = orders.submit_order(context, reads, caller, account, order);
         if matches!(result, Err(ApiError { code: ErrorCode::Overloaded, .. })) {
             return result;
@@ -141,6 +146,10 @@ impl GatewayCore {
                 if is_on {
                     orders.cancel_orders(context, account);
                     context.accounts[account].held_orders.cancel_all_orders();
+                } else if context.accounts[account].controls.is_kill_switch_on {
+                    // These arrived while it was on.
+                    context.accounts[account].held_orders.cancel_all_orders();
+                    context.record_kill_switch_end(account);
                 }
                 dealers.set_kill_switch(context, caller, account, is_on)
             }

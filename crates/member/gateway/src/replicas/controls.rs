@@ -85,6 +85,12 @@ fn truncate_controls(mut controls: ControlsMap) -> ControlsMap {
 }
 
 impl Context {
+    /// Returns the later of the host's time and that of the latest header.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+        ledger_unix_ms.max(self.replicas.controls.host_clock.map_or(0, |clock| clock(self.now_ms)))
+    }
+
     /// Logs the account's controls after a call has replaced `setting`, and starts to replicate them.
     pub fn save_controls(&mut self, account: AccountIndex, setting: Setting) {
         let (key, replicas) = (self.accounts[account].keys.get_account(), &mut self.replicas.controls);
@@ -138,14 +144,12 @@ impl Context {
             self.log.run_after_sync(SyncAction::Reply(caller, Reply::Controls(controls)));
         }
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
+            let written_unix_ms = self.get_unix_time_ms();
+            let replicas = &mut self.replicas.controls;
             // That version is of this process's epoch, which a quorum has.
             replicas.version = self.replicas.failures.applied_version.max(replicas.version + 1);
-            let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
-            let copy = ControlsCopy {
-                written_unix_ms: ledger_unix_ms
-                    .max(replicas.host_clock.map_or(0, |clock| clock(self.now_ms))),
-                controls: truncate_controls(self.accounts.list_controls()),
-            };
+            let copy =
+                ControlsCopy { written_unix_ms, controls: truncate_controls(self.accounts.list_controls()) };
             replicas.stage = Stage::Syncing(replicas.version, copy);
             replicas.written_change_count = replicas.change_count;
             self.log.append_change(self.replicas.create_log_record());

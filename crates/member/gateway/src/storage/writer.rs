@@ -1,6 +1,9 @@
 //! Groups changes into log entries, and appends checkpoints in parts.
 
+use std::collections::BTreeMap;
+
 use borsh::BorshSerialize;
+use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, wire::encode};
 use vireo_runtime::{Effects, Priority};
 
@@ -49,6 +52,8 @@ pub(crate) struct LogWriter {
     stage: CheckpointStage,
     /// That of the latest entry with one. It is repeated before the earlier generations are pruned.
     pub(super) replica_progress: ReplicaProgress,
+    /// The latest [`LogRecord::KillSwitchEnded`] of each account, which is repeated likewise.
+    pub kill_switch_end_times_ms: BTreeMap<PublicKey, u64>,
 }
 
 impl LogWriter {
@@ -65,6 +70,7 @@ impl LogWriter {
             checkpoint: Vec::new(),
             stage: CheckpointStage::Idle,
             replica_progress: ReplicaProgress::default(),
+            kill_switch_end_times_ms: BTreeMap::new(),
         }
     }
 
@@ -166,7 +172,9 @@ impl LogWriter {
         let end = self.checkpoint.len().min(offset + CHECKPOINT_PART_BYTES);
         let is_last = end == self.checkpoint.len();
         if is_last {
-            let changes = vec![LogRecord::Replicated(self.replica_progress.clone())];
+            let mut changes = vec![LogRecord::Replicated(self.replica_progress.clone())];
+            let end_times_ms = self.kill_switch_end_times_ms.iter();
+            changes.extend(end_times_ms.map(|(key, end_ms)| LogRecord::KillSwitchEnded(*key, *end_ms)));
             let entry = encode(&(self.create_header(EntryKind::Changes), changes));
             effects.append_entry(entry, self.generation, None);
         }

@@ -4,11 +4,15 @@ use vireo_gateway::api::*;
 use vireo_protocol::{Mode, wire::Envelope};
 use vireo_prover::testing::derive_test_key;
 
-use crate::fixture::*;
+use crate::{faults::write_checkpoint, fixture::*};
 
 /// Restarts the client's gateway, which gets the announcement of order "a" and then `calls` before it has caught up.
 fn hold_order(calls: Vec<Call>) -> (Fixture, NewOrder) {
-    let (mut fixture, order) = (Fixture::new_funded(1), create_order("a", MILLION, Mode::Proven));
+    hold_order_in(Fixture::new_funded(1), calls)
+}
+
+fn hold_order_in(mut fixture: Fixture, calls: Vec<Call>) -> (Fixture, NewOrder) {
+    let order = create_order("a", MILLION, Mode::Proven);
     fixture.simulation.crash_node(get_gateway(CLIENT));
     fixture.simulation.restart_node(get_gateway(CLIENT));
     let announcement = Call::HoldOrder { member: parse_member(CLIENT), order: order.clone() };
@@ -93,4 +97,65 @@ fn report_a_cancelled_held_order_as_unknown_if_the_gateway_refuses_it() {
 
     fixture.send_call(CLIENT, set_kill_switch(false)).unwrap();
     check_cancelled_submission(fixture, &order);
+}
+
+/// Returns order `order_id` as a front end would receive it now.
+fn receive_order(fixture: &Fixture, order_id: &str) -> NewOrder {
+    let received_unix_ms = Some(fixture.simulation.get_time_ms());
+    NewOrder { received_unix_ms, lifetime_ms: Some(60_000), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+fn toggle_kill_switch(fixture: &mut Fixture) {
+    for is_on in [true, false] {
+        fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on }).unwrap();
+    }
+}
+
+#[test]
+fn start_no_unannounced_order_from_before_the_end_of_a_kill_switch() {
+    for (has_checkpoint, has_restart) in [(false, false), (false, true), (true, true)] {
+        let mut fixture = Fixture::new_funded(1);
+        let order = receive_order(&fixture, "a");
+        toggle_kill_switch(&mut fixture);
+        if has_checkpoint {
+            write_checkpoint(&mut fixture);
+        }
+        if has_restart {
+            fixture.simulation.crash_node(get_gateway(CLIENT));
+            fixture.simulation.restart_node(get_gateway(CLIENT));
+            fixture.get_balances(CLIENT);
+        }
+
+        check_cancelled_submission(fixture, &order);
+    }
+}
+
+#[test]
+fn start_no_held_order_that_arrived_while_the_kill_switch_was_on() {
+    let mut fixture = Fixture::new_funded(1);
+    let set_kill_switch = |is_on| Call::SetKillSwitch { member: parse_member(CLIENT), is_on };
+    fixture.send_call(CLIENT, set_kill_switch(true)).unwrap();
+
+    let (fixture, order) = hold_order_in(fixture, vec![set_kill_switch(false)]);
+
+    check_cancelled_submission(fixture, &order);
+}
+
+#[test]
+fn trade_an_order_that_follows_the_kill_switch_although_an_earlier_copy_arrives() {
+    let mut fixture = Fixture::new_funded(1);
+    let copy = receive_order(&fixture, "a");
+    toggle_kill_switch(&mut fixture);
+
+    fixture.start_order(&receive_order(&fixture, "a"));
+    fixture.run_for(20);
+    fixture.submit_order(&copy).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert!(
+        fixture
+            .list_order_statuses("a")
+            .iter()
+            .all(|status| !matches!(status.state, OrderState::Failed { .. }))
+    );
 }
