@@ -8,7 +8,7 @@ use vireo_market::{Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
-use crate::{codec::UtcTimestamp, instruments::Instruments, storage::LogWriter};
+use crate::{codec::UtcTimestamp, instruments::Instruments, member::QueryId, storage::LogWriter};
 
 /// The driver never reuses one.
 pub type ConnectionId = u64;
@@ -49,8 +49,7 @@ pub(crate) enum Purpose {
         submission_id: u64,
     },
     Query {
-        id: u64,
-        nullifier: Nullifier,
+        id: QueryId,
         /// Whether the session had the order open when the call started.
         was_order_open: bool,
     },

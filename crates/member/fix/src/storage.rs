@@ -13,7 +13,7 @@ use vireo_runtime::LogCommand;
 use crate::{
     Action,
     codec::UtcTimestamp,
-    member::{PendingTrade, Query, StoredOrder, StoredOrderV1, TradeCursor},
+    member::{PendingTrade, Query, QueryId, StoredOrder, StoredOrderV1, TradeCursor},
     session::{SentMessage, SequenceNumbers},
 };
 
@@ -38,7 +38,7 @@ pub(crate) enum LogRecord {
     FirstLogon(UtcTimestamp),
     /// The first outbound number since a start that no confirmation has followed.
     FirstUnverified(Option<u64>),
-    Query(u64, Option<Arc<Query>>),
+    Query(QueryId, Option<Arc<Query>>),
 }
 
 /// A record with the generation of its latest copy in the log.

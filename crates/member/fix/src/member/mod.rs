@@ -11,7 +11,7 @@ mod trades;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use queries::Query;
+pub(crate) use queries::{Query, QueryId};
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 use vireo_gateway::{
@@ -199,8 +199,8 @@ impl Member {
                 self.handle_check_reply(context, submission_id, nullifier, reply)
             }
             Purpose::Order(nullifier) => self.handle_order_reply(context, call_id, nullifier, reply),
-            Purpose::Query { id, nullifier, was_order_open } => {
-                self.handle_query_reply(context, id, nullifier, was_order_open, reply)
+            Purpose::Query { id, was_order_open } => {
+                self.handle_query_reply(context, id, was_order_open, reply)
             }
             Purpose::Quote { request_id, quote_id, is_copy } => {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)

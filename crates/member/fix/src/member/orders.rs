@@ -51,8 +51,8 @@ struct OpenOrder {
     has_equal_terms: Option<bool>,
     /// The final failure of the gateway's order, if its event arrived before `has_equal_terms` was true.
     early_failure: Option<Failure>,
-    /// The queries whose answers would overtake the order's fill or final report.
-    query_ids: Vec<u64>,
+    /// Whether the answer to a query would overtake the order's fill or final report.
+    has_deferred_queries: bool,
 }
 
 impl OpenOrder {
@@ -65,7 +65,7 @@ impl OpenOrder {
             has_original: None,
             has_equal_terms: None,
             early_failure: None,
-            query_ids: Vec::new(),
+            has_deferred_queries: false,
         }
     }
 
@@ -118,11 +118,11 @@ impl Orders {
         self.open.get(nullifier).is_some_and(|open| open.shares_outcome().is_none())
     }
 
-    /// Makes query `id` wait for the end of the order, and returns `false` unless that is open and acknowledged.
-    pub fn defer_query(&mut self, nullifier: &Nullifier, id: u64) -> bool {
+    /// Makes the order's queries wait for its end, and returns `false` unless it is open and acknowledged.
+    pub fn defer_queries(&mut self, nullifier: &Nullifier) -> bool {
         let open =
             self.open.get_mut(nullifier).filter(|open| open.stored.value.phase != Phase::Unacknowledged);
-        open.map(|open| open.query_ids.push(id)).is_some()
+        open.map(|open| open.has_deferred_queries = true).is_some()
     }
 
     /// Has no effect while a submission of the order is unanswered.
@@ -153,6 +153,18 @@ impl Orders {
 
 fn create_conflict() -> (OrderRejectReason, String) {
     (OrderRejectReason::DuplicateOrder, "ClOrdID is in use with other terms".to_owned())
+}
+
+/// Returns how to reject a possible duplicate, given the reply to its check. `rejection` applies without an original.
+pub(super) fn select_rejection(
+    rejection: Option<(OrderRejectReason, String)>,
+    reply: Result<Reply, ApiError>,
+) -> Option<(OrderRejectReason, String)> {
+    match reply {
+        Ok(Reply::OrderChecked { is_new: false }) => None,
+        Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(create_conflict()),
+        _ => rejection,
+    }
 }
 
 impl Member {
@@ -190,42 +202,25 @@ impl Member {
             ),
         };
         let has_terms = original.zip(order.as_ref()).is_some_and(|(stored, order)| stored.has_terms(order));
-        let (rejection, subject) = ((!has_terms).then_some(rejection), Subject::from_message(message));
+        let subject = Subject::from_message(message);
         // The open order may itself conflict with another of its id, which only the gateway knows.
         match order {
-            Some(order) => self.start_query(context, Query::Original { order, subject, rejection }),
-            None => self.answer_duplicate(context, order_id, subject, rejection),
+            Some(order) => {
+                let rejection = (!has_terms).then_some(rejection);
+                self.start_query(context, Query::Original { order, subject, rejection })
+            }
+            None => self.reject_duplicate(context, order_id, subject, rejection),
         }
         Ok(())
     }
 
-    pub(super) fn handle_original_reply(
-        &mut self,
-        context: &mut Context,
-        order: NewOrder,
-        subject: Subject,
-        rejection: Option<(OrderRejectReason, String)>,
-        reply: Result<Reply, ApiError>,
-    ) {
-        let rejection = match reply {
-            Ok(Reply::OrderChecked { is_new: false }) => None,
-            Err(ApiError { code: ErrorCode::Conflict, .. }) => Some(create_conflict()),
-            _ => rejection,
-        };
-        self.answer_duplicate(context, &order.order_id, subject, rejection);
-    }
-
-    /// Sends `rejection`, or without one the status of the original.
-    fn answer_duplicate(
+    pub(super) fn reject_duplicate(
         &mut self,
         context: &mut Context,
         order_id: &str,
         subject: Subject,
-        rejection: Option<(OrderRejectReason, String)>,
+        (reason, text): (OrderRejectReason, String),
     ) {
-        let Some((reason, text)) = rejection else {
-            return self.request_status(context, subject, order_id, None);
-        };
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let reporter = OrderReporter::new(context, nullifier, order_id, subject);
         let report = reporter.create_rejection(self.session.create_unique_id(context), reason, &text);
@@ -510,7 +505,7 @@ impl Member {
         nullifier: Nullifier,
     ) -> Option<Arc<StoredOrder>> {
         let open = self.orders.open.remove(&nullifier)?;
-        self.queries.due_ids.extend(open.query_ids);
+        self.queries.due_orders.extend(open.has_deferred_queries.then_some(nullifier));
         self.orders.traded.remove(&nullifier);
         self.orders.deferred.remove(&nullifier);
         context.log.append_change(&self.identity.member, LogRecord::Order(nullifier, None));

@@ -1,15 +1,19 @@
 //! Messages whose answers wait for a lookup at the gateway.
 //!
 //! Each is logged together with its sequence number, since the member's engine does not send it again after a crash.
+//! Those of one order are answered in their sequence, since their answers can have the same ClOrdID.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, btree_map::Range},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_gateway::api::{ApiError, Call, ErrorCode, NewOrder, OrderState, Reply};
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::Member;
+use super::{Member, orders::select_rejection};
 use crate::{
     context::{Context, Purpose},
     reports::Subject,
@@ -46,11 +50,14 @@ impl Query {
     }
 }
 
+/// The order's nullifier, and a number that ascends among its open queries.
+pub(crate) type QueryId = (Nullifier, u64);
+
 #[derive(Default)]
 pub(super) struct Queries {
-    open: BTreeMap<u64, Logged<Query>>,
-    /// The open queries whose calls are to be started.
-    pub due_ids: Vec<u64>,
+    open: BTreeMap<QueryId, Logged<Query>>,
+    /// The orders whose first queries need a call.
+    pub due_orders: Vec<Nullifier>,
 }
 
 impl Queries {
@@ -58,7 +65,11 @@ impl Queries {
         self.open.len()
     }
 
-    pub fn restore_query(&mut self, id: u64, query: Option<Logged<Query>>) {
+    fn list_queries(&self, nullifier: Nullifier) -> Range<'_, QueryId, Logged<Query>> {
+        self.open.range((nullifier, 0)..=(nullifier, u64::MAX))
+    }
+
+    pub fn restore_query(&mut self, id: QueryId, query: Option<Logged<Query>>) {
         match query {
             Some(query) => self.open.insert(id, query),
             None => self.open.remove(&id),
@@ -66,7 +77,8 @@ impl Queries {
     }
 
     pub fn finish_restoring(&mut self) {
-        self.due_ids = self.open.keys().copied().collect();
+        self.due_orders = self.open.keys().map(|(nullifier, _)| *nullifier).collect();
+        self.due_orders.dedup();
     }
 
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
@@ -80,50 +92,56 @@ impl Queries {
 
 impl Member {
     pub(super) fn start_query(&mut self, context: &mut Context, query: Query) {
-        let id = self.queries.open.last_key_value().map_or(0, |(id, _)| id + 1);
-        let query = context
-            .log
-            .append_record(&self.identity.member, query, |query| LogRecord::Query(id, Some(query)));
-        self.queries.open.insert(id, query);
-        self.send_query(context, id);
-    }
-
-    pub(super) fn send_due_queries(&mut self, context: &mut Context) {
-        for id in std::mem::take(&mut self.queries.due_ids) {
-            self.send_query(context, id);
+        let nullifier = self.identity.compute_order_nullifier(&context.network_id, query.get_order_id());
+        let number = self.queries.list_queries(nullifier).next_back().map_or(0, |((_, last), _)| last + 1);
+        self.store_query(context, (nullifier, number), query);
+        if number == 0 {
+            self.send_first_query(context, nullifier);
         }
     }
 
-    fn send_query(&mut self, context: &mut Context, id: u64) {
-        let (member, query) = (self.identity.member.clone(), &*self.queries.open[&id].value);
-        let nullifier = self.identity.compute_order_nullifier(&context.network_id, query.get_order_id());
-        let call = match query {
+    fn store_query(&mut self, context: &mut Context, id: QueryId, query: Query) {
+        let create_change = |query| LogRecord::Query(id, Some(query));
+        self.queries.open.insert(id, context.log.append_record(&self.identity.member, query, create_change));
+    }
+
+    pub(super) fn send_due_queries(&mut self, context: &mut Context) {
+        for nullifier in std::mem::take(&mut self.queries.due_orders) {
+            self.send_first_query(context, nullifier);
+        }
+    }
+
+    fn send_first_query(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let Some((&id, query)) = self.queries.list_queries(nullifier).next() else { return };
+        let member = self.identity.member.clone();
+        let call = match &*query.value {
             Query::Original { order, .. } => Call::CheckOrder { member, order: order.clone() },
-            _ => Call::GetOrder { member, order_id: query.get_order_id().to_owned() },
+            query => Call::GetOrder { member, order_id: query.get_order_id().to_owned() },
         };
         let was_order_open = self.orders.get_order(&nullifier).is_some();
-        self.start_call(context, Purpose::Query { id, nullifier, was_order_open }, call);
+        self.start_call(context, Purpose::Query { id, was_order_open }, call);
     }
 
     /// An answer neither overtakes the reports that its status implies, nor shows an earlier status after them.
     pub(super) fn handle_query_reply(
         &mut self,
         context: &mut Context,
-        id: u64,
-        nullifier: Nullifier,
+        id @ (nullifier, _): QueryId,
         was_order_open: bool,
         reply: Result<Reply, ApiError>,
     ) {
         match &reply {
-            Err(ApiError { code: ErrorCode::Timeout, .. }) => return self.send_query(context, id),
+            Err(ApiError { code: ErrorCode::Timeout, .. }) => {
+                return self.send_first_query(context, nullifier);
+            }
             Ok(Reply::Order(report)) => match &report.status.state {
                 OrderState::Traded(_) | OrderState::Failed { is_final: true, .. } => {
-                    if self.orders.defer_query(&nullifier, id) {
+                    if self.orders.defer_queries(&nullifier) {
                         return;
                     }
                 }
                 _ if was_order_open && self.orders.get_order(&nullifier).is_none() => {
-                    return self.send_query(context, id);
+                    return self.send_first_query(context, nullifier);
                 }
                 state => self.report_provisional_failure(context, nullifier, state),
             },
@@ -135,12 +153,18 @@ impl Member {
             Query::Status { order_id, request_id, subject } => {
                 self.handle_status_reply(context, &order_id, request_id, subject, reply)
             }
-            Query::Original { order, subject, rejection } => {
-                self.handle_original_reply(context, order, subject, rejection, reply)
+            Query::Original { order: NewOrder { order_id, .. }, subject, rejection } => {
+                match select_rejection(rejection, reply) {
+                    Some(rejection) => self.reject_duplicate(context, &order_id, subject, rejection),
+                    None => {
+                        self.store_query(context, id, Query::Status { order_id, request_id: None, subject })
+                    }
+                }
             }
             Query::Cancellation { order_id, cancellation_id } => {
                 self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)
             }
         }
+        self.send_first_query(context, nullifier);
     }
 }

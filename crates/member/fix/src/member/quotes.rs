@@ -76,13 +76,16 @@ impl Member {
             let price_lifetime_ms = if request.is_price_request { MAX_PRICE_LIFETIME_MS } else { 0 };
             let end_ms = now_ms + context.market.quote_timeout_ms + price_lifetime_ms + OUTCOME_TIMEOUT_MS;
             arrivals.push_back((end_ms, request.request_id));
-            open.entry(request.request_id).or_insert(OpenRequest {
-                request,
-                quote_id: None,
-                is_answered: false,
-                unrefused_count: 0,
-                lifetime_start_ms: 0,
-            });
+            open.insert(
+                request.request_id,
+                OpenRequest {
+                    request,
+                    quote_id: None,
+                    is_answered: false,
+                    unrefused_count: 0,
+                    lifetime_start_ms: 0,
+                },
+            );
         } else if context.is_reconnection_period {
             undelivered.push(request);
         }

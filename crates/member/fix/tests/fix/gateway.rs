@@ -271,14 +271,7 @@ impl ModelGateway {
     fn submit_order(&mut self, member: MemberId, order: NewOrder) -> Result<Reply, ApiError> {
         let key = (member.clone(), order.order_id.clone());
         match (self.orders.get(&key), self.order_error) {
-            (Some((original @ NewOrder { lifetime_ms, received_unix_ms, .. }, _)), _)
-                if *original
-                    != NewOrder {
-                        lifetime_ms: *lifetime_ms,
-                        received_unix_ms: *received_unix_ms,
-                        ..order.clone()
-                    } =>
-            {
+            (Some((original, _)), _) if !original.has_equal_terms(&order) => {
                 return Err(ApiError::new(ErrorCode::Conflict, "in use"));
             }
             (Some(_), _) => {}

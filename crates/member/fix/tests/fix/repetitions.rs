@@ -415,7 +415,9 @@ fn answer_a_duplicate_and_a_second_cancellation_after_the_fill_that_the_gateway_
         fixture.gateway.start_trade("A1", "99.5");
 
         fixture.send_message(&mut client, &request);
-        fixture.answer_call(fixture.calls.len() - 1);
+        while matches!(fixture.calls.back(), Some((_, Call::GetOrder { .. } | Call::CheckOrder { .. }))) {
+            fixture.answer_call(fixture.calls.len() - 1);
+        }
 
         fixture.expect_messages(&client, &["150=F", "35=9|11=C1", answer]);
     }
