@@ -8,7 +8,7 @@
 
 **Fix.** Every status request asks the core. If the order has ended there, the answer waits until the session has reported that.
 
-**Failed attempt.** Doing the same for the duplicate of an acknowledged order let the answers to later messages overtake its own. It repeats what the session has last reported.
+**Failed attempt.** Doing the same for the duplicate of an acknowledged order let the answers to later messages overtake its own. [A later fix](bug-fix-lookups-stale-or-lost.md) does so.
 
 **Cost.** One call for each status request of an acknowledged order, which now also waits for a catch-up or a replay.
 

@@ -66,19 +66,20 @@ impl HeldOrders {
 
 /// A front end may also have orders that it has not announced: during its sync, its recovery, or after a crash.
 impl Context {
-    pub fn record_kill_switch_end(&mut self, account: AccountIndex) {
-        let (key, end_ms) = (self.accounts[account].keys.get_account(), self.get_unix_time_ms());
+    pub fn record_kill_switch_end(&mut self, account: AccountIndex, end_ms: u64) {
+        let key = self.accounts[account].keys.get_account();
         self.log.kill_switch_end_times_ms.insert(key, end_ms);
         self.log.append_change(LogRecord::KillSwitchEnded(key, end_ms));
     }
 
     /// Returns whether the kill switch has been on since a front end received `order`. A stale one has the time 0.
     ///
-    /// An end in the future is from before a step of the clock, and must not stop the orders until then.
-    pub fn has_kill_switch_missed(&self, account: AccountIndex, order: &NewOrder) -> bool {
+    /// An end after `unix_ms` is from before a step of the clock, and must not stop the orders until then.
+    pub fn has_kill_switch_missed(&self, account: AccountIndex, order: &NewOrder, unix_ms: u64) -> bool {
         let end_ms = self.log.kill_switch_end_times_ms.get(&self.accounts[account].keys.get_account());
-        order.received_unix_ms.zip(end_ms).is_some_and(|(received_ms, &end_ms)| {
-            (1..end_ms).contains(&received_ms) && end_ms <= self.get_unix_time_ms()
-        })
+        order
+            .received_unix_ms
+            .zip(end_ms)
+            .is_some_and(|(received_ms, &end_ms)| (1..end_ms).contains(&received_ms) && end_ms <= unix_ms)
     }
 }

@@ -9,6 +9,7 @@ use crate::{
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, NewOrder, Reply, Setting},
     context::{CallResult, Caller, Context, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
+    front_end::LedgerClock,
     orders::list_order_ids,
     reads::{get_balances, get_stream_head},
     venue_lists::{get_venues, set_venues},
@@ -91,6 +92,12 @@ impl GatewayCore {
         }
     }
 
+    /// Returns the current time of the clock by which a front end dates its orders.
+    fn get_receipt_time_ms(&self) -> u64 {
+        let ledger_unix_ms = self.ledger_clock.as_ref().and_then(LedgerClock::estimate_time_ms);
+        self.context.get_unix_time_ms().max(ledger_unix_ms.unwrap_or(0))
+    }
+
     fn submit_order(
         &mut self,
         caller: Caller,
@@ -98,10 +105,11 @@ impl GatewayCore {
         order: NewOrder,
         is_cancelled: bool,
     ) -> CallResult {
+        let unix_ms = self.get_receipt_time_ms();
         let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
         // A duplicate must not cancel an original that followed the kill switch.
         let is_cancelled = is_cancelled
-            || (context.has_kill_switch_missed(account, &order)
+            || (context.has_kill_switch_missed(account, &order, unix_ms)
                 && orders.check_order(context, account, &order)
                     == Ok(Some(Reply::OrderChecked { is_new: true })));
         let result = orders.submit_order(context, reads, caller, account, order);
@@ -149,9 +157,10 @@ impl GatewayCore {
                 } else if context.accounts[account].controls.is_kill_switch_on {
                     // These arrived while it was on.
                     context.accounts[account].held_orders.cancel_all_orders();
-                    context.record_kill_switch_end(account);
+                    let end_ms = self.get_receipt_time_ms();
+                    self.context.record_kill_switch_end(account, end_ms);
                 }
-                dealers.set_kill_switch(context, caller, account, is_on)
+                self.dealers.set_kill_switch(&mut self.context, caller, account, is_on)
             }
             Call::HoldOrder { order, .. } => {
                 if account >= context.complete_account_count {

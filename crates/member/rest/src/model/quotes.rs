@@ -94,7 +94,7 @@ pub(crate) struct NewQuote {
     /// One for each line of the request, as a decimal or, for a bond, in 32nds.
     #[schema(min_items = 1, max_items = 128, example = json!(["99-16+"]))]
     prices: Vec<String>,
-    /// How long the ledger honours the quote, at most. The minimum is `quote_timeout_ms` plus 1000.
+    /// How long the ledger honours the quote, at most. The minimum is `quote_timeout_ms` plus 1000. A repeat must state the same.
     pub lifetime_ms: Option<u64>,
 }
 
