@@ -11,8 +11,18 @@
 `vireo check` also failed the first two runs: a better quote had been sent in time, or a named dealer was never asked. Between them and the last two, 2,500/s passed for 300 s.
 On `5840b97`, `overlapping-faults` missed the best quote on 0.8% of its orders beside other work, at a load average near 190. It missed none on `f02892b` and an idle machine.
 
-**Cause.** Not established. The same kind of load cost 2.7 times the CPU, which suggests that the host had slowed the machine, but stolen CPU was not recorded.
-A collapse that the product sustains by itself is not ruled out. Either way, an overload should refuse orders, and never trade them at a worse price.
+## The dealer's gateway timed out prompt answers
 
-**Not fixed,** and not attempted. No test shows it. `keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension` shows the probable mechanism for one late gateway.
-The next thing to examine is whether [closing an auction without two late gateways](bug-two-late-dealers-stopped-orders.md) applies in such an overload: its guard has no test.
+**Reproduced** on `f310274` with the `full` profile pinned to 12 cores, at 2,500/s for 40 s: 248 wrong winners of 100,000. In every one the best dealer's own gateway had replied `late`.
+In the traced ones the program had answered 12 to 701 ms after it read the request. `vireo check` passed that run, because it excused every `late` reply.
+
+**Cause.** The gateway counted from the request's event, and added the *previous* round trip of the program's poll, up to 1 s, or nothing if that was over 2 s. Delays on a starved machine come in
+bursts, so that sample said little about the request at hand. By reading, a poll that was 5 s late also made the program count as absent, so that its requests were declined unseen.
+
+**Fix.** No estimate is left. The timer starts at the poll that acknowledges the event. When it runs out, the gateway answers the open poll, and signs the timeout at the next one, which
+follows every earlier answer on that connection. A program with an open connection counts as absent only after 30 s without a poll. The checker reports a `late` reply to an answer within half the quote timeout.
+
+**Cost.** A timeout takes two round trips more instead of one. A native program that stops polling can answer for as long as the venue waits, as a paused gateway can, and if it hangs it delays the orders that name it for 30 s instead of 5 s.
+
+**Tests.** In `late_quotes.rs`: `keep_the_best_quote_if_either_direction_between_its_program_and_gateway_takes_seconds` and `keep_the_best_quote_if_a_delay_starts_only_after_its_program_has_read_the_request`.
+Also `confirm_no_round_trip_by_a_resent_poll`, `count_a_key_as_reading_until_it_disconnects_or_exceeds_max_gap_ms` and the checker's `catch_a_prompt_better_quote_that_its_gateway_has_timed_out`.

@@ -17,8 +17,8 @@ The rejected options were reasoned through, not built.
 | Repeat an auction that closed without a response | The worse quote is already certified, and can settle. |
 | The dealer's gateway signs a timeout, and the venue waits for the gateway | Chosen. Silence now always means delay or a fault, so waiting costs nothing in a healthy network. |
 
-The extension is at most 3 s, and leaves 3 s of the attempt's lifetime for settlement. The gateway adds one round trip of the program's event poll to the
-timeout, since that round trip passes through the same input queue as an answer. It adds no more, because a quote that really was late must not win.
+The extension is at most 3 s, and leaves 3 s of the attempt's lifetime for settlement. The gateway first added the latest round trip of the program's event poll to the
+timeout. That [failed on a starved machine](bug-worse-quotes-on-a-slow-machine.md), so it now waits for the polls themselves.
 
 ## Bounding a faulty gateway
 

@@ -15,7 +15,7 @@ use crate::{
 const MAX_RETAINED_EVENTS: usize = 1 << 17;
 const RETENTION_MS: u64 = 60_000;
 /// A poll without events is answered after this time, which is below the client's resend interval.
-const MAX_POLL_WAIT_MS: u64 = 2_000;
+pub(crate) const MAX_POLL_WAIT_MS: u64 = 2_000;
 
 struct WaitingPoll {
     call_id: u64,
@@ -29,12 +29,26 @@ struct KeyEvents {
     first_sequence: u64,
     /// The index of each event among all that the gateway has emitted.
     indexes: VecDeque<u64>,
-    /// The sequence of the first event that no poll has returned.
-    delivered_sequence: u64,
 }
 
-static NO_EVENTS: KeyEvents =
-    KeyEvents { first_sequence: 0, indexes: VecDeque::new(), delivered_sequence: 0 };
+static NO_EVENTS: KeyEvents = KeyEvents { first_sequence: 0, indexes: VecDeque::new() };
+
+/// The polls of one API key. A connection delivers in order, so a poll follows every call that its program made before
+/// it read the previous answer.
+#[derive(Default)]
+struct Reader {
+    /// The latest poll's cursor: the program has read every earlier event.
+    acknowledged_sequence: u64,
+    /// The call id of the latest answered poll, and when its first copy was answered.
+    answered_poll: Option<(u64, u64)>,
+    /// When any copy of a poll was last answered.
+    answered_ms: u64,
+    /// When the latest answer that another poll has followed was sent.
+    acknowledged_ms: u64,
+    /// Whether the next answer does not wait for an event.
+    is_round_trip_due: bool,
+    is_disconnected: bool,
+}
 
 pub(crate) struct EventBuffer {
     epoch: u64,
@@ -45,10 +59,7 @@ pub(crate) struct EventBuffer {
     events: VecDeque<(u64, AccountIndex, EncodedEvent)>,
     /// At most one for each API key.
     polls: BTreeMap<PublicKey, WaitingPoll>,
-    /// When each API key's latest poll was answered.
-    answer_times_ms: BTreeMap<PublicKey, u64>,
-    /// The time from an answer to the next poll, for each API key's latest poll.
-    round_trips_ms: BTreeMap<PublicKey, u64>,
+    readers: BTreeMap<PublicKey, Reader>,
     /// Whether an event or a poll has arrived since the polls were last served.
     has_changed: bool,
     next_deadline_ms: Option<u64>,
@@ -63,8 +74,7 @@ impl EventBuffer {
             events_by_key,
             events,
             polls,
-            answer_times_ms: BTreeMap::new(),
-            round_trips_ms: BTreeMap::new(),
+            readers: BTreeMap::new(),
             has_changed: false,
             next_deadline_ms: None,
         }
@@ -103,7 +113,14 @@ impl EventBuffer {
 
     pub fn add_poll(&mut self, now_ms: u64, caller: Caller, mut poll: EventPoll) {
         poll.cached_heights.truncate(MAX_CACHED_HEADERS);
-        self.round_trips_ms.insert(caller.key, self.get_poll_gap_ms(now_ms, &caller.key));
+        let reader = self.readers.entry(caller.key).or_default();
+        reader.is_disconnected = false;
+        reader.acknowledged_sequence =
+            poll.cursor.filter(|cursor| cursor.epoch == self.epoch).map_or(0, |cursor| cursor.sequence);
+        if let Some((_, answered_ms)) = reader.answered_poll.filter(|(call_id, _)| *call_id != caller.call_id)
+        {
+            reader.acknowledged_ms = answered_ms;
+        }
         let deadline_ms = now_ms + MAX_POLL_WAIT_MS;
         self.polls.insert(caller.key, WaitingPoll { call_id: caller.call_id, poll, deadline_ms });
         self.has_changed = true;
@@ -121,11 +138,13 @@ impl EventBuffer {
         polls.retain(|&key, WaitingPoll { call_id, poll, deadline_ms }| {
             let batch = self.read_batch(&key, poll);
             let had_cursor = poll.cursor.replace(batch.next_cursor).is_some();
-            let is_waiting = had_cursor && batch.is_empty() && !batch.is_reset && now_ms < *deadline_ms;
+            let reader = self.readers.entry(key).or_default();
+            let is_due = now_ms >= *deadline_ms || reader.is_round_trip_due;
+            let is_waiting = had_cursor && batch.is_empty() && !batch.is_reset && !is_due;
             if !is_waiting {
-                self.answer_times_ms.insert(key, now_ms);
-                if let Some(retained) = self.events_by_key.get_mut(&key) {
-                    retained.delivered_sequence = retained.delivered_sequence.max(batch.next_cursor.sequence);
+                reader.answered_ms = now_ms;
+                if reader.answered_poll.is_none_or(|(answered_id, _)| answered_id != *call_id) {
+                    (reader.answered_poll, reader.is_round_trip_due) = (Some((*call_id, now_ms)), false);
                 }
                 answers.push((Caller { key, call_id: *call_id }, batch));
             }
@@ -138,18 +157,27 @@ impl EventBuffer {
 
     /// Returns the latest time at which `key` had a poll open.
     pub fn get_last_poll_ms(&self, now_ms: u64, key: &PublicKey) -> Option<u64> {
-        if self.polls.contains_key(key) { Some(now_ms) } else { self.answer_times_ms.get(key).copied() }
+        if self.polls.contains_key(key) { Some(now_ms) } else { Some(self.readers.get(key)?.answered_ms) }
     }
 
-    /// Returns the current round trip to the program with `key`, which includes this gateway's input queue. It is 0
-    /// if that program does not poll continuously.
-    pub fn get_poll_round_trip_ms(&self, now_ms: u64, key: &PublicKey) -> u64 {
-        let last_ms = self.round_trips_ms.get(key).copied().unwrap_or(0);
-        Some(last_ms.max(self.get_poll_gap_ms(now_ms, key))).filter(|ms| *ms < MAX_POLL_WAIT_MS).unwrap_or(0)
+    pub fn handle_disconnect(&mut self, key: &PublicKey) {
+        self.readers.entry(*key).and_modify(|reader| reader.is_disconnected = true);
     }
 
-    fn get_poll_gap_ms(&self, now_ms: u64, key: &PublicKey) -> u64 {
-        self.get_last_poll_ms(now_ms, key).map_or(0, |poll_ms| now_ms - poll_ms)
+    /// Returns whether `key` had a poll open within `max_gap_ms`, and has not disconnected since.
+    pub fn is_reading(&self, now_ms: u64, key: &PublicKey, max_gap_ms: u64) -> bool {
+        self.readers.get(key).is_some_and(|reader| !reader.is_disconnected)
+            && self.get_last_poll_ms(now_ms, key).is_some_and(|poll_ms| now_ms < poll_ms + max_gap_ms)
+    }
+
+    /// Returns whether every call has arrived that the program with `key` made before `time_ms`. Otherwise it makes
+    /// sure that the program gets an answer from then on, since only the poll after it shows that.
+    pub fn confirm_round_trip(&mut self, key: &PublicKey, time_ms: u64) -> bool {
+        let Some(reader) = self.readers.get_mut(key) else { return true };
+        if reader.answered_poll.is_none_or(|(_, answered_ms)| answered_ms < time_ms) {
+            (reader.is_round_trip_due, self.has_changed) = (true, true);
+        }
+        reader.acknowledged_ms >= time_ms
     }
 
     /// Returns the index of the next event among all that the gateway has emitted.
@@ -157,11 +185,12 @@ impl EventBuffer {
         self.first_index + self.events.len() as u64
     }
 
-    /// Returns whether polls of `key` have returned each of its retained events up to `event_index`.
-    pub fn is_delivered(&self, key: &PublicKey, event_index: u64) -> bool {
+    /// Returns whether the program with `key` has read each of its retained events up to `event_index`.
+    pub fn is_acknowledged(&self, key: &PublicKey, event_index: u64) -> bool {
         let retained = self.get_key_events(key);
-        let delivered_count = retained.delivered_sequence.saturating_sub(retained.first_sequence);
-        retained.indexes.get(delivered_count as usize).is_none_or(|index| *index > event_index)
+        let sequence = self.readers.get(key).map_or(0, |reader| reader.acknowledged_sequence);
+        let read_count = sequence.saturating_sub(retained.first_sequence);
+        retained.indexes.get(read_count as usize).is_none_or(|index| *index > event_index)
     }
 
     /// Returns the cursor of the next event that `key` may read.
@@ -197,5 +226,52 @@ impl EventBuffer {
             }
         }
         batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: PublicKey = PublicKey([1; 32]);
+
+    /// Returns the number of answers.
+    fn poll_events(buffer: &mut EventBuffer, now_ms: u64, call_id: u64) -> usize {
+        let cursor = Some(buffer.get_end_cursor(&KEY));
+        let poll = EventPoll { cursor, with_receipts: false, cached_heights: Vec::new() };
+        buffer.add_poll(now_ms, Caller { key: KEY, call_id }, poll);
+        buffer.serve_polls(now_ms).len()
+    }
+
+    #[test]
+    fn confirm_no_round_trip_by_a_resent_poll() {
+        let mut buffer = EventBuffer::new(1);
+        poll_events(&mut buffer, 0, 1);
+        assert!(!buffer.confirm_round_trip(&KEY, 100));
+        assert_eq!(buffer.serve_polls(100).len(), 1);
+
+        poll_events(&mut buffer, 3_000, 1);
+        assert!(!buffer.confirm_round_trip(&KEY, 100));
+        assert!(!buffer.confirm_round_trip(&KEY, 3_000));
+        assert_eq!(buffer.serve_polls(3_000).len(), 1);
+
+        assert_eq!(poll_events(&mut buffer, 3_100, 2), 1);
+        assert!(buffer.confirm_round_trip(&KEY, 100) && !buffer.confirm_round_trip(&KEY, 3_000));
+        assert_eq!(poll_events(&mut buffer, 3_200, 3), 0);
+        assert!(buffer.confirm_round_trip(&KEY, 3_000));
+    }
+
+    #[test]
+    fn count_a_key_as_reading_until_it_disconnects_or_exceeds_max_gap_ms() {
+        let mut buffer = EventBuffer::new(1);
+        assert!(!buffer.is_reading(0, &KEY, 10_000));
+        poll_events(&mut buffer, 0, 1);
+        buffer.serve_polls(2_000);
+        assert!(buffer.is_reading(11_999, &KEY, 10_000) && !buffer.is_reading(12_000, &KEY, 10_000));
+
+        buffer.handle_disconnect(&KEY);
+        assert!(!buffer.is_reading(3_000, &KEY, 10_000));
+        poll_events(&mut buffer, 3_000, 2);
+        assert!(buffer.is_reading(3_000, &KEY, 10_000));
     }
 }

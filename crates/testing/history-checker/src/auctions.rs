@@ -201,9 +201,16 @@ impl<'a> AuctionAudit<'a> {
         let attempt_us = attempt_quotes.filter_map(|other| other.requested_us).min();
         // A venue waits for every named dealer's gateway, so a shorter auction has the response of each.
         let has_every_response = !covers_longest_wait(open_ms, timeout_ms);
+        // No delay between a gateway and its dealer's program counts against the dealer.
+        let is_called_promptly =
+            (quote.late_call_us.zip(quote.requested_us)).is_some_and(|(call_us, requested_us)| {
+                call_us.saturating_sub(requested_us) / 1000 < timeout_ms / 2
+            });
         let is_in_auction = match quote.end_state {
             Some(QuoteState::Lost) => true,
-            Some(QuoteState::Late) => has_every_response && is_sent_within(order_us, timeout_ms / 2),
+            Some(QuoteState::Late) => {
+                is_called_promptly || (has_every_response && is_sent_within(order_us, timeout_ms / 2))
+            }
             Some(_) => false,
             None => {
                 is_sent_within(attempt_us.max(order_us), timeout_ms / 2)

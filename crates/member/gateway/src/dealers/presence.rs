@@ -1,11 +1,15 @@
 //! Decides whether any program can answer for a dealer, so that auctions do not wait for one that cannot.
 
+use smallvec::SmallVec;
 use vireo_crypto::PublicKey;
 
-use crate::{accounts::AccountIndex, context::Context, front_end::Sessions};
+use super::Dealers;
+use crate::{accounts::AccountIndex, context::Context, event_buffer::MAX_POLL_WAIT_MS, front_end::Sessions};
 
 /// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
 const GRACE_PERIOD_MS: u64 = 5_000;
+/// The same while its connection stays open, since an overload of either end can delay its next poll.
+const MAX_POLL_GAP_MS: u64 = 30_000;
 
 pub(crate) struct Presence {
     sessions: Sessions,
@@ -33,8 +37,26 @@ impl Presence {
         let account = &context.accounts[dealer];
         let native_keys = account.api_keys.iter().filter(|key| !self.front_end_keys.contains(key));
         let poll_times_ms =
-            native_keys.filter_map(|key| context.events.get_last_poll_ms(context.now_ms, key));
+            native_keys.clone().filter_map(|key| context.events.get_last_poll_ms(context.now_ms, key));
         poll_times_ms.chain(self.ready_ms).any(|time_ms| context.now_ms < time_ms + GRACE_PERIOD_MS)
+            || native_keys
+                .into_iter()
+                .any(|key| context.events.is_reading(context.now_ms, key, MAX_POLL_GAP_MS))
             || self.sessions.is_connected(&account.keys.get_account())
+    }
+}
+
+impl Dealers {
+    /// Returns the API keys through which an answer of `dealer` may be on its way.
+    ///
+    /// A front end stays connected when it stops polling, so its key counts only for a short gap.
+    pub(super) fn list_readers(&self, context: &Context, dealer: AccountIndex) -> SmallVec<[PublicKey; 4]> {
+        let is_reading = |key: &PublicKey| {
+            let is_front_end =
+                self.presence.as_ref().is_some_and(|presence| presence.front_end_keys.contains(key));
+            let max_gap_ms = if is_front_end { MAX_POLL_WAIT_MS } else { MAX_POLL_GAP_MS };
+            context.events.is_reading(context.now_ms, key, max_gap_ms)
+        };
+        context.accounts[dealer].api_keys.iter().copied().filter(is_reading).collect()
     }
 }

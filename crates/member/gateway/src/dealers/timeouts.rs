@@ -1,6 +1,8 @@
 //! Tells the venue when a dealer's program has used up the quote timeout.
 //!
-//! The time counts from the request's event, so no delay between the venue and this gateway counts against the dealer.
+//! The time counts from the poll that acknowledges the request's event, and a timeout is signed only after a further
+//! round trip to the program. So no delay on the way to the program or back counts against the dealer, however long
+//! it is. See `journal/bug-worse-quotes-on-a-slow-machine.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -10,9 +12,7 @@ use vireo_prover::create_timeouts;
 use super::Dealers;
 use crate::{accounts::AccountIndex, context::Context};
 
-/// The most that the delay between this gateway and a program adds to the quote timeout.
-const MAX_DEFERRAL_MS: u64 = 1_000;
-/// The time in which a gateway that has missed a timer reads the answers that wait in its sockets.
+/// The time in which a gateway that has missed a timer reads the answers that wait in its HTTP and FIX sockets.
 const CATCH_UP_MS: u64 = 100;
 
 /// (due time, order digest, dealer)
@@ -22,8 +22,10 @@ type Timer = (u64, Digest, AccountIndex);
 pub(super) struct AnswerTimers {
     /// In order of due time.
     timers: VecDeque<Timer>,
-    /// The timers that have run out while an answer could be in transit.
+    /// The timers that have run out while the gateway catches up, and those of withheld requests.
     deferred_timers: BTreeSet<Timer>,
+    /// Each dealer's requests whose answers could be in transit, as (start of the round trip, order digest), oldest first.
+    overdue_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
     /// Each dealer's requests that have no timer yet, as (event index, order digest), oldest first.
     undelivered_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
 }
@@ -40,16 +42,9 @@ impl AnswerTimers {
 
 impl Dealers {
     /// Must immediately precede the request's event.
-    ///
-    /// After a restart the timer waits for that event's delivery, since the program first has to reconnect and to
-    /// read the events of the catch-up.
     pub(super) fn schedule_timeout(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
-        if self.is_recovering(context.now_ms) {
-            let requests = self.answer_timers.undelivered_requests.entry(dealer).or_default();
-            requests.push_back((context.events.get_next_index(), digest));
-        } else {
-            self.answer_timers.start_timer(context, digest, dealer);
-        }
+        let requests = self.answer_timers.undelivered_requests.entry(dealer).or_default();
+        requests.push_back((context.events.get_next_index(), digest));
     }
 
     /// Times the request out at once, without an event.
@@ -58,21 +53,22 @@ impl Dealers {
         self.answer_timers.deferred_timers.insert((context.now_ms, digest, dealer));
     }
 
-    /// Starts the timer of each request that its program has just received, and of all once the recovery has ended.
+    /// Starts the timer of each request that all readers of its dealer's events have acknowledged.
+    ///
+    /// After a restart that must include a program, which first has to reconnect.
     pub fn start_delivered_timers(&mut self, context: &Context) {
         let is_recovering = self.is_recovering(context.now_ms);
         let mut undelivered_requests = std::mem::take(&mut self.answer_timers.undelivered_requests);
         undelivered_requests.retain(|&dealer, requests| {
-            let account = &context.accounts[dealer];
-            let is_delivered = |event_index| {
-                account.api_keys.iter().any(|key| {
-                    context.events.is_delivered(key, event_index)
-                        && (self.presence.as_ref())
-                            .is_none_or(|presence| presence.reaches_program(key, &account.keys.get_account()))
-                })
-            };
+            let (account, readers) =
+                (context.accounts[dealer].keys.get_account(), self.list_readers(context, dealer));
+            let reaches_program =
+                |key| self.presence.as_ref().is_none_or(|presence| presence.reaches_program(key, &account));
+            let has_program = !is_recovering || readers.iter().any(reaches_program);
+            let is_delivered =
+                |event_index| readers.iter().all(|key| context.events.is_acknowledged(key, event_index));
             while let Some((_, digest)) =
-                requests.pop_front_if(|(event_index, _)| !is_recovering || is_delivered(*event_index))
+                requests.pop_front_if(|(event_index, _)| has_program && is_delivered(*event_index))
             {
                 self.answer_timers.start_timer(context, digest, dealer);
             }
@@ -90,11 +86,11 @@ impl Dealers {
         while let Some(&(due_ms, digest, dealer)) = self.answer_timers.timers.front() {
             if self.is_unanswered(&digest, dealer) {
                 let Some(lateness_ms) = now_ms.checked_sub(due_ms) else { break };
-                let round_trips_ms = (context.accounts[dealer].api_keys.iter())
-                    .map(|key| context.events.get_poll_round_trip_ms(now_ms, key));
-                let deferral_ms =
-                    round_trips_ms.fold(lateness_ms.min(CATCH_UP_MS), u64::max).min(MAX_DEFERRAL_MS);
-                self.answer_timers.deferred_timers.insert((now_ms + deferral_ms, digest, dealer));
+                self.answer_timers.deferred_timers.insert((
+                    now_ms + lateness_ms.min(CATCH_UP_MS),
+                    digest,
+                    dealer,
+                ));
             }
             self.answer_timers.timers.pop_front();
         }
@@ -103,10 +99,26 @@ impl Dealers {
             self.answer_timers.deferred_timers.first().filter(|(due_ms, ..)| *due_ms <= now_ms)
         {
             self.answer_timers.deferred_timers.pop_first();
-            if self.is_unanswered(&digest, dealer) {
+            if self.find_answer(&digest, dealer).is_some_and(|answer| answer.is_withheld) {
                 requests.push((digest, dealer));
+            } else {
+                self.answer_timers.overdue_requests.entry(dealer).or_default().push_back((now_ms, digest));
             }
         }
+        let mut overdue_requests = std::mem::take(&mut self.answer_timers.overdue_requests);
+        overdue_requests.retain(|&dealer, overdue| {
+            let readers = self.list_readers(context, dealer);
+            // Every reader is asked, so that their round trips overlap.
+            let mut is_confirmed = |start_ms| {
+                readers.iter().filter(|key| !context.events.confirm_round_trip(key, start_ms)).count() == 0
+            };
+            while let Some((_, digest)) = overdue.pop_front_if(|(start_ms, _)| is_confirmed(*start_ms)) {
+                requests.push((digest, dealer));
+            }
+            !overdue.is_empty()
+        });
+        self.answer_timers.overdue_requests = overdue_requests;
+        requests.retain(|(digest, dealer)| self.is_unanswered(digest, *dealer));
         if requests.is_empty() {
             return;
         }

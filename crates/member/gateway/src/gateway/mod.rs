@@ -417,6 +417,7 @@ impl Core for GatewayCore {
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
                 core.context.replicas.client.handle_disconnect(&peer);
+                core.context.events.handle_disconnect(&peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
                     core.context.venues.get_link(node.venue).handle_disconnect(now_ms, node.index);
                 }

@@ -23,24 +23,39 @@ fn measure_trade_ms(fixture: &mut Fixture, order_id: &str, expected_dealer: &str
     fixture.simulation.get_time_ms() - start_ms
 }
 
-/// Submits an order, and holds the messages that `is_delayed` selects for `delay_ms`.
-fn check_best_quote_wins(delay_ms: u64, is_delayed: impl Fn(&PublicKey, &Envelope) -> bool + 'static) {
-    let mut fixture = Fixture::new_funded(1);
-    let messages = Rc::new(RefCell::new(Vec::new()));
+/// Each message with its sender.
+type HeldMessages = Rc<RefCell<Vec<(PublicKey, Envelope)>>>;
+
+fn hold_messages(
+    fixture: &mut Fixture,
+    is_delayed: impl Fn(&PublicKey, &Envelope) -> bool + 'static,
+) -> HeldMessages {
+    let messages = HeldMessages::default();
     let delayed_messages = messages.clone();
     fixture.simulation.set_message_filter(move |sender, envelope| {
         let is_delayed = is_delayed(sender, envelope);
         delayed_messages.borrow_mut().extend(is_delayed.then(|| (*sender, envelope.clone())));
         !is_delayed
     });
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-    fixture.run_for(delay_ms);
+    messages
+}
 
+fn release_messages(fixture: &mut Fixture, messages: &HeldMessages) {
     fixture.simulation.set_message_filter(|_, _| true);
     messages
         .take()
         .into_iter()
         .for_each(|(sender, message)| fixture.simulation.send_message(sender, message));
+}
+
+/// Submits an order, and holds the messages that `is_delayed` selects for `delay_ms`.
+fn check_best_quote_wins(delay_ms: u64, is_delayed: impl Fn(&PublicKey, &Envelope) -> bool + 'static) {
+    let mut fixture = Fixture::new_funded(1);
+    let messages = hold_messages(&mut fixture, is_delayed);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(delay_ms);
+
+    release_messages(&mut fixture, &messages);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
@@ -73,6 +88,41 @@ fn keep_the_best_quote_if_it_waits_in_its_gateways_input_queue() {
     check_best_quote_wins(1_800, move |_, envelope| {
         envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
     });
+}
+
+#[test]
+fn keep_the_best_quote_if_either_direction_between_its_program_and_gateway_takes_seconds() {
+    let gateway = get_gateway(DEALERS[1]);
+    check_best_quote_wins(3_500, move |_, envelope| {
+        envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
+    });
+    check_best_quote_wins(3_500, move |sender, envelope| {
+        *sender == gateway && envelope.channel == Channel::GatewayResponse
+    });
+}
+
+#[test]
+fn keep_the_best_quote_if_a_delay_starts_only_after_its_program_has_read_the_request() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.prices.remove(DEALERS[1]);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(300);
+    let gateway = get_gateway(DEALERS[1]);
+    let messages = hold_messages(&mut fixture, move |_, envelope| {
+        envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
+    });
+    let request_id = fixture.events.iter().find_map(|event| match &event.kind {
+        EventKind::Request(request) => Some(request.request_id),
+        _ => None,
+    });
+    let (member, prices) = (parse_member(DEALERS[1]), vec![fixture.get_bond().parse_price("99.5").unwrap()]);
+    let quote = Call::Quote { member, request_id: request_id.unwrap(), prices, lifetime_ms: None };
+    fixture.start_call(DEALERS[1], quote);
+    fixture.run_for(1_600);
+
+    release_messages(&mut fixture, &messages);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
 #[test]

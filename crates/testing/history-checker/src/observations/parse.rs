@@ -219,6 +219,7 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
         }
         HistoryRecord::Quote {
             requested_us,
+            sent_us,
             member,
             client,
             order_id,
@@ -235,6 +236,7 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 prices: prices.unwrap_or_default().into(),
                 requested_us: Some(requested_us),
                 sent_us: (state == Some(QuoteState::Sent)).then_some(time_us),
+                late_call_us: (state == Some(QuoteState::Late)).then_some(sent_us),
                 end_state: state.filter(|state| {
                     matches!(state, QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_))
                 }),

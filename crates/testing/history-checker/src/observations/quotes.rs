@@ -15,6 +15,8 @@ pub(crate) struct ObservedQuote {
     pub requested_us: Option<u64>,
     /// When the dealer's gateway replied that the quote is sent.
     pub sent_us: Option<u64>,
+    /// When the dealer's program called its gateway, if the reply was that the quote is late.
+    pub late_call_us: Option<u64>,
     /// The state in which the dealer was told that the quote cannot trade.
     pub end_state: Option<QuoteState>,
 }

@@ -78,6 +78,26 @@ fn catch_a_better_quote_only_if_it_was_in_time() {
 }
 
 #[test]
+fn catch_a_prompt_better_quote_that_its_gateway_has_timed_out() {
+    for (call_ms, is_timely) in [(1_600, true), (1_800, false)] {
+        let (mut output, _) = create_output_with_better_quote(3_000);
+        for entry in output.history.iter_mut().filter(|entry| entry.time_us == 3_000_000) {
+            if let HistoryRecord::Quote { requested_us, sent_us, result, .. } = &mut entry.record {
+                (*requested_us, *sent_us, *result) = (1_200_000, call_ms * 1000, Ok(QuoteState::Late));
+            }
+        }
+
+        let report = output.check_files();
+
+        if is_timely {
+            assert_violation(&report, P12, "a better quote in time");
+        } else {
+            assert!(!report.has_violation(), "{report}");
+        }
+    }
+}
+
+#[test]
 fn catch_a_trade_without_a_quote_of_its_dealer() {
     let (mut unasked, _) = create_output();
     unasked.history.remove(3);
