@@ -23,7 +23,13 @@ On the `full` profile and an idle machine, the reference checker applies to seve
 Its least window between headers was 20,041 ms. All those claims were accepted 2 to 6 s after the restart of all 243 processes, and belonged to 5 of the 16 clients' gateways.
 One such gateway answered its client first 3.8 s after the restart, and then took 2.5 s to deliver about 2,200 pending and 2,000 other statuses between `overloaded` replies.
 
-**Not fixed.** The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
+**The native client's resubmissions.** A later run of `kill-everything` had 11,125 short rows. Its history showed that those pending statuses were not the gateway's events, but replies to
+resubmissions: after a reset the client repeated every open order at once, although the gateway reports its pending trades by itself. The busiest client forwarded about 5,600 such replies in 9 s, and
+few events meanwhile, so it saw new claims up to 8 s late. Its polls queue behind those calls, and their replies take precedence within the task's scheduling budget.
+The client now has at most 256 resubmissions in progress, and skips an order that an event has reported
+(`resubmit_few_of_the_open_orders_that_a_restarted_gateway_reports`).
+
+**Not fixed** for a gateway that is paused or short of CPU. The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
 ([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.
 The stall after a gateway's lost disk, which caused gaps of seconds, [is fixed](bug-resubmission-blocks-events.md).
 

@@ -1,13 +1,16 @@
 //! The typed asynchronous client of one gateway.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::{Arc, Mutex},
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, Mutex, Weak},
     time::Duration,
 };
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    task::unconstrained,
+};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::{InstrumentId, Market, MemberId};
 use vireo_protocol::{Nullifier, Receipt, VenueId};
@@ -23,6 +26,10 @@ use super::{
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_QUEUED_CALLS: usize = 4096;
 const MAX_QUEUED_EVENTS: usize = 16_384;
+/// Bounds the resubmissions that precede a poll on the connection, and those that a gateway refuses while it catches up.
+const MAX_CONCURRENT_RESUBMISSIONS: usize = 256;
+/// How often a resubmission checks whether the caller's own submission has ended.
+const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -46,7 +53,15 @@ impl ClientConfig {
 /// A member and one of its order ids.
 type OrderKey = (MemberId, String);
 /// The submitted orders that have no final status yet, while an [`EventStream`] exists.
-type OpenOrders = Option<HashMap<(MemberId, String), NewOrder>>;
+type OpenOrders = Option<HashMap<OrderKey, OpenOrder>>;
+
+struct OpenOrder {
+    order: NewOrder,
+    /// Has a strong reference while the first [`GatewayClient::submit_order`] waits for its reply.
+    first_call: Weak<()>,
+    /// Whether the event stream has had no status of the order since the last reset.
+    is_unreported: bool,
+}
 
 /// Clones share one connection, on which concurrent calls are pipelined and batched.
 ///
@@ -127,10 +142,14 @@ impl GatewayClient {
     /// an id with other arguments fails with [`ErrorCode::Conflict`]. Later states arrive as events.
     pub async fn submit_order(&self, member: MemberId, order: NewOrder) -> Result<OrderReport, ApiError> {
         let key = (member.clone(), order.order_id.clone());
-        let mut is_first_call = false;
+        let (mut is_first_call, call) = (false, Arc::new(()));
         self.update_open_orders(|orders| {
             is_first_call = !orders.contains_key(&key);
-            orders.entry(key.clone()).or_insert_with(|| order.clone());
+            orders.entry(key.clone()).or_insert_with(|| OpenOrder {
+                order: order.clone(),
+                first_call: Arc::downgrade(&call),
+                is_unreported: false,
+            });
         });
         let report = self.send_order(member, order).await;
         let is_finished = match &report {
@@ -361,7 +380,7 @@ impl GatewayClient {
         self.open_orders.lock().expect("no holder of the lock panics")
     }
 
-    fn update_open_orders(&self, update: impl FnOnce(&mut HashMap<(MemberId, String), NewOrder>)) {
+    fn update_open_orders(&self, update: impl FnOnce(&mut HashMap<OrderKey, OpenOrder>)) {
         self.lock_open_orders().as_mut().map(update);
     }
 
@@ -376,11 +395,12 @@ impl GatewayClient {
             let result = loop {
                 tokio::select! {
                     biased;
-                    Some((key, report)) = resubmissions.calls.next() => {
+                    // Within the task's budget, thousands of ready calls would keep the poll waiting.
+                    Some((key, report)) = unconstrained(resubmissions.next()) => {
                         has_later_reply = true;
                         // Once an order has had an event, its later statuses arrive as events too.
-                        if let Ok(OrderReport { status, receipt }) = report
-                            && resubmissions.unreported_keys.remove(&key)
+                        if let Some(OrderReport { status, receipt }) = report
+                            && self.find_unreported_order(&key).is_some()
                         {
                             replies.0.insert(key.clone(), rank_status(&status));
                             let event = MemberEvent { member: key.0, kind: EventKind::Order(status), receipt };
@@ -395,66 +415,77 @@ impl GatewayClient {
                 batch => batch?,
             };
             cursor = Some(batch.next_cursor);
-            let is_reset = batch.is_reset;
-            if is_reset {
+            if batch.is_reset {
+                resubmissions = self.resubmit_open_orders();
                 drop(sender.send(Ok(StreamItem::Reset)).await);
             } else if batch.is_empty() && !has_later_reply {
                 replies = ForwardedReplies::default();
             }
             for event in batch.unpack_events(&mut certificates) {
-                if let EventKind::Order(status) = &event.kind
-                    && !resubmissions.unreported_keys.is_empty()
-                {
-                    resubmissions.unreported_keys.remove(&(event.member.clone(), status.order_id.clone()));
-                }
                 if !replies.is_superseded(&event) {
                     self.forward_event(event, sender).await;
                 }
-            }
-            if is_reset {
-                resubmissions = self.resubmit_open_orders();
             }
         }
     }
 
     async fn forward_event(&self, event: MemberEvent, sender: &ItemSender) {
-        if let EventKind::Order(status) = &event.kind
-            && status.is_final()
-        {
+        if let EventKind::Order(status) = &event.kind {
+            let key = (event.member.clone(), status.order_id.clone());
             self.update_open_orders(|orders| {
-                drop(orders.remove(&(event.member.clone(), status.order_id.clone())))
+                if status.is_final() {
+                    orders.remove(&key);
+                } else if let Some(open) = orders.get_mut(&key) {
+                    open.is_unreported = false;
+                }
             });
         }
         drop(sender.send(Ok(StreamItem::Event(event))).await);
     }
 
-    /// Submits each open order again, which also restores it at a gateway that has lost its disk.
+    /// Returns an open order that has had no status since the last reset, and whether its first call is in progress.
+    fn find_unreported_order(&self, key: &OrderKey) -> Option<(NewOrder, bool)> {
+        let orders = self.lock_open_orders();
+        let open = orders.as_ref()?.get(key).filter(|open| open.is_unreported)?;
+        Some((open.order.clone(), open.first_call.strong_count() > 0))
+    }
+
+    /// Submits each open order again unless an event reports it first, which also restores it at a gateway that has
+    /// lost its disk.
     fn resubmit_open_orders(&self) -> Resubmissions {
-        let open_orders = self.lock_open_orders().clone().unwrap_or_default();
-        let (calls, unreported_keys) = (FuturesUnordered::new(), open_orders.keys().cloned().collect());
-        for (key, order) in open_orders {
-            let client = self.clone();
+        let (calls, permits) = (Resubmissions::new(), Arc::new(Semaphore::new(MAX_CONCURRENT_RESUBMISSIONS)));
+        for (key, open) in self.lock_open_orders().iter_mut().flatten() {
+            open.is_unreported = true;
+            let (client, key, permits) = (self.clone(), key.clone(), permits.clone());
             calls.push(FutureExt::boxed(async move {
-                loop {
-                    match client.send_order(key.0.clone(), order.clone()).await {
-                        Err(ApiError { retry_after_ms: Some(delay_ms), .. }) => {
-                            tokio::time::sleep(Duration::from_millis(delay_ms.into())).await;
-                        }
-                        report => return (key, report),
-                    }
-                }
+                let report = client.resubmit_order(&key, &permits).await;
+                (key, report)
             }));
         }
-        Resubmissions { calls, unreported_keys }
+        calls
+    }
+
+    async fn resubmit_order(&self, key: &OrderKey, permits: &Semaphore) -> Option<OrderReport> {
+        loop {
+            let permit = permits.acquire().await;
+            let delay = match self.find_unreported_order(key)? {
+                // That call may yet be refused, after which the order must have no effect.
+                (_, true) => SUBMISSION_POLL_INTERVAL,
+                (order, false) => match self.send_order(key.0.clone(), order).await {
+                    Err(ApiError { retry_after_ms: Some(delay_ms), .. }) => {
+                        Duration::from_millis(delay_ms.into())
+                    }
+                    report => return report.ok(),
+                },
+            };
+            drop(permit);
+            tokio::time::sleep(delay).await;
+        }
     }
 }
 
 /// The resubmissions since the last reset. They run beside the polls, since a gateway may refuse one for seconds.
-#[derive(Default)]
-struct Resubmissions {
-    calls: FuturesUnordered<BoxFuture<'static, (OrderKey, Result<OrderReport, ApiError>)>>,
-    unreported_keys: HashSet<OrderKey>,
-}
+type Resubmissions = FuturesUnordered<BoxFuture<'static, (OrderKey, Option<OrderReport>)>>;
 
 /// The rank of each resubmitted order's reply, until the gateway's events have caught up with it.
 ///

@@ -1,7 +1,8 @@
 //! The asynchronous client over loopback sockets, against a scripted gateway.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures_util::future::join_all;
 use tokio::sync::mpsc::Receiver;
 use vireo_gateway::api::*;
 use vireo_protocol::{Mode, Nullifier, wire::Envelope};
@@ -199,4 +200,95 @@ async fn deliver_events_while_a_resubmission_has_no_reply() {
     let answer = gateway.answer_call(is_poll, Ok(Reply::Events(batch)));
     tokio::time::timeout(Duration::from_secs(60), answer).await.expect("the client has stopped polling");
     assert_eq!(stream.receive_item().await, Ok(StreamItem::Event(event)));
+}
+
+fn is_submission(call: &Call) -> bool {
+    matches!(call, Call::SubmitOrder { .. })
+}
+
+fn is_event_poll(call: &Call) -> bool {
+    matches!(call, Call::PollEvents(_))
+}
+
+fn create_open_status(order_id: &str) -> OrderStatus {
+    OrderStatus::new(order_id.to_owned(), Nullifier([1; 32]), OrderState::Open)
+}
+
+/// Returns a batch with an event for each of `order_ids`.
+fn create_batch(order_ids: &[String], is_reset: bool) -> Result<Reply, ApiError> {
+    let mut batch = EventBatch::new(EventCursor { epoch: 2, sequence: order_ids.len() as u64 }, is_reset);
+    let poll = EventPoll { cursor: None, with_receipts: false, cached_heights: Vec::new() };
+    for order_id in order_ids {
+        let kind = EventKind::Order(create_open_status(order_id));
+        batch.push_event(&MemberEvent { member: parse_member(CLIENT), kind, receipt: None }, &poll);
+    }
+    Ok(Reply::Events(batch))
+}
+
+impl ScriptedGateway {
+    /// Accepts every submission for `duration`, and returns their order ids.
+    async fn accept_orders(&mut self, duration: Duration) -> BTreeSet<String> {
+        let mut order_ids = BTreeSet::new();
+        let accept_calls = async {
+            loop {
+                let mut replies = Vec::new();
+                for (call_id, call) in self.calls.extract_if(.., |(_, call)| is_submission(call)) {
+                    let Call::SubmitOrder { order, .. } = call else { unreachable!() };
+                    let report = OrderReport { status: create_open_status(&order.order_id), receipt: None };
+                    replies.push((call_id, Ok(Reply::Order(report))));
+                    order_ids.insert(order.order_id);
+                }
+                self.endpoint.send(Envelope::new(derive_test_key("api"), &GatewayResponse(replies)));
+                self.receive_calls().await;
+            }
+        };
+        _ = tokio::time::timeout(duration, accept_calls).await;
+        order_ids
+    }
+}
+
+#[tokio::test]
+async fn resubmit_few_of_the_open_orders_that_a_restarted_gateway_reports() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(false);
+    let order_ids = Vec::from_iter((0..2_000).map(|index| index.to_string()));
+    let submit_order =
+        |id: &String| client.submit_order(parse_member(CLIENT), create_order(id, MILLION, Mode::Proven));
+    tokio::select! {
+        _ = join_all(order_ids.iter().map(submit_order)) => {}
+        _ = gateway.accept_orders(Duration::from_secs(60)) => panic!("the submissions have timed out"),
+    }
+
+    gateway.answer_call(is_event_poll, create_batch(&[], true)).await;
+    gateway.answer_call(is_event_poll, create_batch(&order_ids, false)).await;
+    for _ in 0..=order_ids.len() {
+        stream.receive_item().await.unwrap();
+    }
+
+    let resubmission_count = gateway.accept_orders(Duration::from_secs(1)).await.len();
+    assert!(resubmission_count <= 256, "resubmission_count is {resubmission_count}");
+}
+
+#[tokio::test]
+async fn resubmit_no_order_whose_submission_is_refused_after_a_reset() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(false);
+    let refuse_after_reset = async {
+        while !gateway.calls.iter().any(|(_, call)| is_submission(call)) {
+            gateway.receive_calls().await;
+        }
+        gateway.answer_call(is_event_poll, create_batch(&[], true)).await;
+        assert_eq!(stream.receive_item().await, Ok(StreamItem::Reset));
+        loop {
+            gateway.answer_call(is_submission, Err(ApiError::new(ErrorCode::Overloaded, "backlog"))).await;
+        }
+    };
+    tokio::select! {
+        result = client.submit_order(parse_member(CLIENT), create_order("a", MILLION, Mode::Proven)) => {
+            assert_eq!(result.unwrap_err().code, ErrorCode::Overloaded);
+        }
+        () = refuse_after_reset => {}
+    }
+
+    assert_eq!(gateway.accept_orders(Duration::from_secs(1)).await, BTreeSet::new());
 }
