@@ -10,13 +10,17 @@ use vireo_market::{
 };
 use vireo_market_sync::{Delivery, read_market};
 use vireo_protocol::{ChangeAction, Configuration, Header, SignedChange, StagedChange};
-use vireo_runtime::Role;
+use vireo_reports::format_time;
+use vireo_runtime::{Role, SystemClock, WallClock};
 
 use super::{
     listings::{InstrumentFileArguments, ListingArguments},
     roll_schedule::{ScheduleArguments, advance_market},
 };
 use crate::{connection::NetworkFiles, market::create_publisher, output::InvalidArgument};
+
+/// The time allowed for the adoption of rules 2 to become final, and for a halt to delay the first record time.
+const ADOPTION_MARGIN_MS: u64 = 600_000;
 
 #[derive(clap::Subcommand)]
 pub enum MarketProposal {
@@ -172,6 +176,31 @@ pub(super) async fn prepare_update(
     }
     (publisher.stage_update(&market, signed, update).await)
         .with_context(|| format!("change {number} is not submitted, because its market update is not stored"))
+}
+
+/// Fails if the next change, `action`, adopts rules 2 so shortly before a scheduled roll that this may record no holders.
+pub(super) fn check_adoption_time(network: &NetworkFiles, action: &ChangeAction) -> Result<()> {
+    let configuration = &network.configuration;
+    let is_adoption = matches!(action, ChangeAction::AdoptRules(rules) if rules.allows_date_bounds());
+    // A settlement firm's directory has no market.
+    if !is_adoption
+        || configuration.get_rules().allows_date_bounds()
+        || !network.layout.get_market_file().exists()
+    {
+        return Ok(());
+    }
+    let (market, _) = load_market_at(network, configuration.get_change_count())?;
+    let min_unix_ms = SystemClock.get_unix_time_ms() + market.get_adoption_overlap_ms() + ADOPTION_MARGIN_MS;
+    if let Some(unix_ms) = market.get_next_roll_unix_ms().filter(|unix_ms| *unix_ms < min_unix_ms) {
+        let reason = format!(
+            "the scheduled roll at {} may be too early to record the holders of a coupon, expected none before {}; \
+             first postpone it with `schedule-rolls`",
+            format_time(unix_ms),
+            format_time(min_unix_ms)
+        );
+        return Err(InvalidArgument::new("change", reason).into());
+    }
+    Ok(())
 }
 
 /// Saves the update of the final change `number` in the directory, and sends it to every holder of the market.

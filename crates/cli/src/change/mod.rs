@@ -22,7 +22,7 @@ use vireo_reports::{
 use vireo_runtime::{CHANGES_FILE, read_json, write_changes};
 
 use self::{
-    market::{MarketProposal, prepare_update, publish_update, read_signer_market},
+    market::{MarketProposal, check_adoption_time, prepare_update, publish_update, read_signer_market},
     market_description::UpdateDescriber,
     proposal::Proposal,
 };
@@ -132,6 +132,7 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
             ((ChangeAction::ChangeMarket { digest: update.compute_digest() }, Vec::new()), Some(update))
         }
     };
+    check_adoption_time(&network, &action)?;
     let change = (network.configuration.create_change(action, addresses))
         .map_err(|error| InvalidArgument::new("change", error))?;
     let market = update.as_ref().map(|_| network.load_market()).transpose()?;
@@ -180,6 +181,9 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
     (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     roll_schedule::save_rolls(&network).await?;
+    if number > network.configuration.get_change_count() {
+        check_adoption_time(&network, &signed.change.action)?;
+    }
     let submission = match &update {
         Some(update) if number > network.configuration.get_change_count() => {
             let header = ledger.read_latest_header().await?;

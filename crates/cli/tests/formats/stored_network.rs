@@ -12,6 +12,7 @@ use std::{
 use borsh::BorshDeserialize;
 use serde_json::{Value, json};
 use vireo_audit::{HistoryBlock, HistoryReader};
+use vireo_commands::change::write_change_file;
 use vireo_crypto::ProofScheme;
 use vireo_fix::{
     ACCEPTOR_COMP_ID,
@@ -21,7 +22,9 @@ use vireo_harness::{
     network::{Layout, Profile},
     sandbox::create_sandbox_spec,
 };
-use vireo_protocol::{Event, Refusal, Submission, limits::SETTLEMENT_NODE_COUNT};
+use vireo_protocol::{
+    ChangeAction, Event, Refusal, Rules, SignedChange, Submission, limits::SETTLEMENT_NODE_COUNT,
+};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{NodeConfig, SystemClock, WallClock, read_key_file, write_json};
 use vireo_store::{Store, StoreOptions};
@@ -401,4 +404,33 @@ fn open_the_stored_network_and_continue_trading() {
     check_adopted_rules(&test);
     check_adopted_proof_scheme(&test);
     test.network.check_processes().unwrap();
+}
+
+#[test]
+fn refuse_to_adopt_rules_2_shortly_before_a_scheduled_roll() {
+    let test = unpack_fixture(FIXTURE_FILE).start_network();
+    let schedule_roll = |delay_minutes| {
+        let time = jiff::Timestamp::now() + jiff::SignedDuration::from_mins(delay_minutes);
+        apply_change(&test, &format!("schedule-rolls --at {time}"));
+    };
+    schedule_roll(9);
+    let expected_text = "too early to record the holders of a coupon";
+
+    test.check_error("change propose --output rules.json adopt-rules", 2, expected_text);
+
+    // The operators may have signed the change long before its submission.
+    let config = NodeConfig::load(test.get_path("net/nodes/settlement-0/config.toml")).unwrap();
+    let configuration = config.load_configuration().unwrap();
+    let action = ChangeAction::AdoptRules(Rules { version: 2, ..configuration.get_rules() });
+    let change = SignedChange::new(configuration.create_change(action, Vec::new()).unwrap());
+    write_change_file(&test.get_path("rules.json"), change, None::<()>).unwrap();
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign rules.json --key net/keys/operator-{index}.key {GENESIS} --yes"
+        ));
+    }
+    test.check_error("change submit rules.json", 2, expected_text);
+
+    schedule_roll(60);
+    apply_change(&test, "adopt-rules");
 }
