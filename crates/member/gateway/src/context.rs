@@ -73,7 +73,8 @@ pub(crate) enum Completed {
         account: AccountIndex,
         result: Result<VenuesFile, FileError>,
     },
-    RevocationProved(Result<Payment, PaymentError>),
+    /// For the order with this nullifier.
+    RevocationProved(Nullifier, Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
     ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),

@@ -89,6 +89,7 @@ impl GatewayCore {
                 LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {
+                    self.orders.handle_submission(self.context.now_ms, &digest, &outcome);
                     self.payments.handle_submission(&mut self.context, &digest, &outcome);
                     self.watcher.handle_submission(&mut self.context, &digest, outcome);
                 }
@@ -184,6 +185,7 @@ impl GatewayCore {
                 let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind, update };
                 context.emit_event(account, event, Some(receipt.clone()));
                 if effects.sender == own_key {
+                    orders.handle_own_payment();
                     payments.handle_receipt(context, &effects.nullifier, sequence, receipt, debit);
                 }
             }

@@ -298,8 +298,10 @@ impl GatewayCore {
             Completed::VenuesSaved { caller, account, result } => {
                 finish_saving(context, caller, account, result)
             }
-            Completed::RevocationProved(Ok(payment)) => _ = context.submit(&Submission::Payment(payment)),
-            Completed::RevocationProved(Err(error)) => {
+            Completed::RevocationProved(nullifier, Ok(payment)) => {
+                orders.submit_revocation(context, nullifier, payment)
+            }
+            Completed::RevocationProved(_, Err(error)) => {
                 tracing::error!(%error, "an attempt cannot be revoked")
             }
             Completed::Verified(claims) => watcher.finish_check(context, claims),

@@ -133,6 +133,12 @@ impl Attempt {
         self.paths.iter().any(|path| matches!(path.outcome, Some(AttemptOutcome::Unresponsive)))
     }
 
+    /// Returns the venues that have not ended the attempt.
+    pub fn list_unanswered_venues(&self) -> impl Iterator<Item = VenueId> {
+        let is_unanswered = |path: &&Path| matches!(path.outcome, None | Some(AttemptOutcome::Unresponsive));
+        self.paths.iter().filter(is_unanswered).map(|path| path.venue)
+    }
+
     /// Returns the outcome once every path has one.
     pub fn get_outcome(&self) -> Option<AttemptOutcome> {
         let outcomes: Option<Vec<_>> = self.paths.iter().map(|path| path.outcome.as_ref()).collect();

@@ -226,8 +226,8 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else {
             return get_closed_order(context, reads, caller, account, order_id);
         };
-        // A crash must not undo a cancellation that a reply has shown.
-        let is_synced = order.is_synced && order.stored.failure != Some(Failure::Cancelled);
+        // A crash must not undo a failure that a reply has shown, since its cancellation has no record of its own.
+        let is_synced = order.is_synced && order.stored.failure.is_none();
         report_status(context, caller, order.create_status(nullifier), is_synced)
     }
 }

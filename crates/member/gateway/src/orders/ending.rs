@@ -25,7 +25,7 @@ impl Orders {
         let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
         else {
             if failure == Failure::Cancelled {
-                self.revoke_failed_order(context, nullifier);
+                self.revoke_restored_attempt(context, nullifier);
             }
             return;
         };
@@ -34,14 +34,12 @@ impl Orders {
             order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
         }
         context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
-        self.retain_unanswered_inputs(context, nullifier);
+        let has_unanswered_attempt = self.retain_unanswered_inputs(context, nullifier);
         let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
             && (self.schedule_revocation(context, nullifier)
                 || self.revoke_restored_attempt(context, nullifier));
-        if is_revoked {
-            self.restored_inputs.holders.remove(&nullifier);
-        } else {
-            self.end_attempt(context, nullifier, Phase::Failed);
+        if !is_revoked && !has_unanswered_attempt {
+            self.release_inputs(context, nullifier);
         }
         if context.complete.is_none() {
             return self.record_undated_failure(nullifier, failure);

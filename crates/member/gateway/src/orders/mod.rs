@@ -148,6 +148,7 @@ pub(crate) struct Orders {
     revocations: BTreeSet<(u64, Nullifier)>,
     /// By the attempt's digest.
     announced_revocations: BTreeMap<Digest, revocation::AnnouncedRevocation>,
+    revocation_retries: revocation::RevocationRetries,
     /// Exactly the orders in [`Phase::Failed`], by the ends of their leases.
     failed_orders: BTreeSet<(u64, Nullifier)>,
     /// The height at which the gateway caught up, and whether the restored orders have resumed since.
@@ -437,7 +438,7 @@ impl Orders {
                     if order.history.unanswered_expiry_ms <= ledger_time_ms
                         && self.restored_inputs.holders.contains(&nullifier) =>
                 {
-                    self.set_phase(context, nullifier, Phase::Failed)
+                    self.release_inputs(context, nullifier)
                 }
                 _ => {}
             }
@@ -516,7 +517,7 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else { return };
         context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
         self.restored_inputs.holders.remove(&nullifier);
-        self.restored_inputs.revocable_orders.remove(&nullifier);
+        self.restored_inputs.revoked_orders.remove(&nullifier);
         self.replace_phase(nullifier, phase);
     }
 

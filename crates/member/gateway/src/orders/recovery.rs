@@ -3,17 +3,17 @@
 //! If another order took them, the ledger would refuse one of the two, and its dealer would count that against the client.
 //!
 //! An order also keeps the notes of an attempt that a venue has left unanswered. Its later attempts spend the same notes,
-//! so one payment revokes all of them.
+//! so one payment revokes all of them. A restart revokes the notes of every failed order that has not released them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
-use vireo_protocol::Nullifier;
+use vireo_protocol::{Nullifier, list_input_assets};
 use vireo_wallet::{GroupId, Need};
 
-use super::{Orders, Phase, funding::compute_needs, terms::validate_hosted_order};
-use crate::{accounts::Holder, api::Failure, context::Context, storage::LogRecord};
+use super::{Orders, Phase, lifetime::RESTART_MARGIN_MS};
+use crate::{accounts::Holder, context::Context, storage::LogRecord};
 
-/// An order's nullifier, and the notes of one of its attempts.
+/// An order's nullifier, and the notes of one of its attempts. The list is empty once a failed order has released them.
 pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
 
 #[derive(Default)]
@@ -22,8 +22,8 @@ pub(super) struct RestoredInputs {
     attempts: Vec<AttemptInputs>,
     /// The orders that hold such notes for their next attempt, or for a revocation.
     pub holders: HashSet<Nullifier>,
-    /// The failed orders that may have an unanswered attempt, but do not hold its notes.
-    pub revocable_orders: HashMap<Nullifier, Vec<Need>>,
+    /// The failed orders whose revocation has been scheduled. They are no longer `holders`.
+    pub revoked_orders: HashSet<Nullifier>,
 }
 
 impl Orders {
@@ -38,11 +38,11 @@ impl Orders {
     }
 
     pub fn list_attempt_inputs(&self) -> Vec<AttemptInputs> {
-        let RestoredInputs { attempts, holders, revocable_orders } = &self.restored_inputs;
+        let RestoredInputs { attempts, holders, revoked_orders } = &self.restored_inputs;
         let holding_orders = self.orders.iter().filter(|(nullifier, order)| {
             matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_))
                 || holders.contains(nullifier)
-                || revocable_orders.contains_key(nullifier)
+                || revoked_orders.contains(nullifier)
         });
         (attempts.iter().filter(|(nullifier, _)| self.orders.contains_key(nullifier)).cloned())
             .chain(holding_orders.map(|(nullifier, order)| (*nullifier, order.inputs.clone())))
@@ -51,36 +51,47 @@ impl Orders {
 
     /// The wallets must be complete. A note that several attempts name goes to the latest one.
     pub(super) fn reserve_restored_inputs(&mut self, context: &mut Context) {
+        let (ledger_time_ms, mut visited_orders) = (context.estimate_ledger_time_ms(), BTreeSet::new());
         for (nullifier, inputs) in std::mem::take(&mut self.restored_inputs.attempts).into_iter().rev() {
-            if let Some(order) = self.orders.get_mut(&nullifier)
-                && (matches!(order.phase, Phase::Restored)
-                    || (order.stored.failure.is_some_and(|failure| {
-                        failure == Failure::Cancelled
-                            || order.stored.attempt_count > 1
-                            || order.stored.order.path_count > 1
-                    }) && order.stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()))
-                && !self.restored_inputs.holders.contains(&nullifier)
-                && let Ok(limits) = validate_hosted_order(context, order.account, &order.stored.order)
-            {
-                let needs = compute_needs(&context.market, &order.stored.order, &limits);
-                let allocator = context.accounts.update_allocator(order.account);
-                if allocator.restore_reservation(Holder::Order(nullifier), &needs, &inputs) {
-                    (order.limits, order.inputs) = (limits, inputs);
-                    self.restored_inputs.holders.insert(nullifier);
-                    let is_kill_switch_on = context.accounts[order.account].controls.is_kill_switch_on;
-                    match order.stored.failure {
-                        None => {}
-                        Some(failure) if failure == Failure::Cancelled || is_kill_switch_on => {
-                            self.revoke_restored_attempt(context, nullifier);
-                        }
-                        // The log does not show whether a venue has answered each attempt.
-                        Some(_) => {
-                            self.set_phase(context, nullifier, Phase::Failed);
-                            self.restored_inputs.revocable_orders.insert(nullifier, needs.to_vec());
-                        }
-                    }
-                }
+            let is_latest = visited_orders.insert(nullifier) && !inputs.is_empty();
+            let Some(order) = self.orders.get_mut(&nullifier).filter(|_| is_latest) else { continue };
+            // The log does not show whether a venue has answered the attempt, or when it expires.
+            let expiry_ms = (order.stored.lifetime.lease_end_ms)
+                .min(ledger_time_ms + RESTART_MARGIN_MS + context.get_attempt_lifetime_ms());
+            // The ledger may have yet to execute the split that creates the notes.
+            let are_missing = !context.accounts[order.account].get_funds().are_on_ledger(&inputs);
+            let has_failed = order.stored.failure.is_some();
+            order.inputs = inputs;
+            if expiry_ms <= ledger_time_ms || !(are_missing || self.reserve_inputs(context, nullifier)) {
+                continue;
             }
+            self.restored_inputs.holders.insert(nullifier);
+            if has_failed {
+                self.revoke_restored_attempt(context, nullifier);
+            } else {
+                self.orders
+                    .entry(nullifier)
+                    .and_modify(|order| order.history.unanswered_expiry_ms = expiry_ms);
+                self.expiries.insert((expiry_ms, nullifier));
+            }
+        }
+    }
+
+    /// Reserves the notes of the order's latest attempt, if they are free. Returns whether it has.
+    pub(super) fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
+        let order = &self.orders[&nullifier];
+        let funds = context.accounts.update_funds(order.account);
+        let Some(funding) = funds.create_funding(&order.inputs) else { return false };
+        let needs = list_input_assets(funding.get_inputs()).into_iter().map(|asset| Need::new(asset, 0));
+        funds.allocator.restore_reservation(Holder::Order(nullifier), &Vec::from_iter(needs), &order.inputs)
+    }
+
+    /// Ends the reservation of a failed order that has no attempt to revoke, also for a later restart.
+    pub(super) fn release_inputs(&mut self, context: &mut Context, nullifier: Nullifier) {
+        self.set_phase(context, nullifier, Phase::Failed);
+        // Until the gateway has caught up, the order has no `inputs`, and those in the log remain.
+        if !self.orders[&nullifier].inputs.is_empty() {
+            context.log.append_change(LogRecord::InputsGranted((nullifier, Vec::new())));
         }
     }
 
@@ -106,22 +117,13 @@ impl Orders {
         is_holder
     }
 
-    /// Revokes any unanswered attempt of a failed order, unless a restart has let another order take its notes.
-    pub(super) fn revoke_failed_order(&mut self, context: &mut Context, nullifier: Nullifier) {
-        if let Some(needs) = self.restored_inputs.revocable_orders.remove(&nullifier) {
-            let order = &self.orders[&nullifier];
-            let allocator = context.accounts.update_allocator(order.account);
-            if allocator.restore_reservation(Holder::Order(nullifier), &needs, &order.inputs) {
-                self.restored_inputs.holders.insert(nullifier);
-            }
-        }
-        self.revoke_restored_attempt(context, nullifier);
-    }
-
     /// Returns whether the order holds the notes of an earlier attempt, which is then revoked.
     pub(super) fn revoke_restored_attempt(&mut self, context: &Context, nullifier: Nullifier) -> bool {
-        self.restored_inputs.holders.remove(&nullifier)
-            && self.orders[&nullifier].stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms()
-            && self.revocations.insert((context.now_ms, nullifier))
+        let is_live = self.restored_inputs.holders.contains(&nullifier)
+            && self.orders[&nullifier].stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms();
+        if is_live {
+            self.queue_revocation(context.now_ms, nullifier);
+        }
+        is_live
     }
 }

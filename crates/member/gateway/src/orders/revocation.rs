@@ -3,10 +3,15 @@
 //! A halt stops ledger time, so an attempt that was signed just before or during it is still valid afterwards. The
 //! ledger executes a block's payments before its instructions, and then refuses the attempt for its spent notes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use rand::RngExt;
 use vireo_crypto::Digest;
+use vireo_ledger_client::SubmissionOutcome;
 use vireo_market::messages::ToVenue;
-use vireo_protocol::{Nullifier, PaymentKind, list_input_assets};
+use vireo_protocol::{
+    Nullifier, Payment, PaymentKind, Submission, limits::VENUE_COMMITTEE_SIZE, list_input_assets,
+};
 use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
 use vireo_runtime::Priority;
 
@@ -19,7 +24,7 @@ use crate::{
 
 /// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
 pub(crate) const MATCH_GRACE_MS: u64 = 1_500;
-/// Bounds the wait for a coordinator's report that the auction has closed. A crash during it loses the revocation.
+/// Bounds the wait for a coordinator's report that the auction has closed. A crash during it delays the revocation.
 const MIN_REPLY_WAIT_MS: u64 = 30;
 const MAX_REPLY_WAIT_MS: u64 = 200;
 /// A running ledger would execute no payment before an attempt that expires within this time.
@@ -32,6 +37,17 @@ pub(super) struct AnnouncedRevocation {
     coordinators: Vec<DecisionNode>,
 }
 
+/// The orders that may need another revocation.
+#[derive(Default)]
+pub(super) struct RevocationRetries {
+    /// By the digest of each submission that a quorum has yet to store.
+    unstored_orders: BTreeMap<Digest, Nullifier>,
+    /// Their notes were not on the ledger, which can execute the split that creates them after the revocation.
+    waiting_orders: BTreeSet<Nullifier>,
+    /// Whether a payment of a hosted account has been applied since `waiting_orders` was last checked.
+    has_new_payment: bool,
+}
+
 impl Orders {
     /// Returns whether the order has an attempt to revoke. Its notes must then stay reserved.
     pub(super) fn schedule_revocation(&mut self, context: &mut Context, nullifier: Nullifier) -> bool {
@@ -39,7 +55,10 @@ impl Orders {
         let is_live = self.admission.is_stalled(context.now_ms)
             || attempt.order.get_authorization().expiry_ms
                 > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
-        let coordinators = if is_live { self.announce_spent_notes(context, &nullifier) } else { Vec::new() };
+        if !is_live {
+            return false;
+        }
+        let coordinators = self.announce_spent_notes(context, &nullifier);
         let mut due_ms =
             attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
         if !coordinators.is_empty() {
@@ -47,7 +66,30 @@ impl Orders {
             self.announced_revocations
                 .insert(attempt.digest, AnnouncedRevocation { nullifier, due_ms, coordinators });
         }
-        is_live && self.revocations.insert((due_ms, nullifier))
+        self.queue_revocation(due_ms, nullifier);
+        true
+    }
+
+    pub(super) fn queue_revocation(&mut self, due_ms: u64, nullifier: Nullifier) {
+        self.restored_inputs.holders.remove(&nullifier);
+        self.restored_inputs.revoked_orders.insert(nullifier);
+        self.revocations.insert((due_ms, nullifier));
+    }
+
+    pub fn submit_revocation(&mut self, context: &mut Context, nullifier: Nullifier, payment: Payment) {
+        let digest = context.submit(&Submission::Payment(payment));
+        self.revocation_retries.unstored_orders.insert(digest, nullifier);
+    }
+
+    /// Repeats a revocation that no quorum has stored, since an attempt can outlast any halt.
+    pub fn handle_submission(&mut self, now_ms: u64, digest: &Digest, outcome: &SubmissionOutcome) {
+        let nullifier = self.revocation_retries.unstored_orders.remove(digest);
+        let nullifier = nullifier.filter(|_| *outcome == SubmissionOutcome::TimedOut);
+        self.revocations.extend(nullifier.map(|nullifier| (now_ms, nullifier)));
+    }
+
+    pub fn handle_own_payment(&mut self) {
+        self.revocation_retries.has_new_payment = true;
     }
 
     /// Gives the attempt `digest` the time of a match, since its coordinator has closed the auction.
@@ -77,18 +119,40 @@ impl Orders {
         let Some(Phase::Attempting(attempt)) = self.orders.get(nullifier).map(|order| &order.phase) else {
             return Vec::new();
         };
-        let (venues, mut coordinators) = (attempt.order.get_authorization().venues.iter(), Vec::new());
-        for &venue in venues.filter(|_| attempt.matched.is_none()) {
-            if let Some(index) = context.venues.get_link(venue).get_coordinator(&attempt.digest) {
-                let coordinator = context.configuration.venues[usize::from(venue)].decision_nodes[index];
-                context.effects.outbox.send(coordinator, &ToVenue::Revoking { order_digest: attempt.digest });
-                coordinators.push(DecisionNode { venue, index });
-            }
+        let mut coordinators = Vec::new();
+        for venue in attempt.list_unanswered_venues().filter(|_| attempt.matched.is_none()) {
+            let link = context.venues.get_link(venue);
+            // The link has no coordinator for an order that is moving, has timed out, or whose client has excluded the venue.
+            let indexes = match link.get_coordinator(&attempt.digest) {
+                Some(index) => index..index + 1,
+                None if link.is_unsent(&attempt.digest) => continue,
+                None => 0..VENUE_COMMITTEE_SIZE,
+            };
+            let members = &context.configuration.venues[usize::from(venue)].decision_nodes[indexes.clone()];
+            let message = ToVenue::Revoking { order_digest: attempt.digest };
+            context.effects.outbox.broadcast(members.iter().copied(), &message);
+            coordinators.extend(indexes.map(|index| DecisionNode { venue, index }));
         }
         coordinators
     }
 
+    /// Repeats each revocation whose notes the ledger has created since.
+    fn resume_revocations(&mut self, context: &mut Context) {
+        for nullifier in std::mem::take(&mut self.revocation_retries.waiting_orders) {
+            let Some(order) = self.orders.get(&nullifier) else { continue };
+            if context.accounts[order.account].get_funds().are_on_ledger(&order.inputs) {
+                self.reserve_inputs(context, nullifier);
+                self.revocations.insert((context.now_ms, nullifier));
+            } else {
+                self.revocation_retries.waiting_orders.insert(nullifier);
+            }
+        }
+    }
+
     pub(super) fn revoke_attempts(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.revocation_retries.has_new_payment) {
+            self.resume_revocations(context);
+        }
         self.announced_revocations.retain(|_, announced| context.now_ms < announced.due_ms);
         while let Some(&(_, nullifier)) =
             self.revocations.first().filter(|(due_ms, _)| *due_ms <= context.now_ms)
@@ -96,6 +160,9 @@ impl Orders {
             self.revocations.pop_first();
             let Some(order) = self.orders.get(&nullifier) else { continue };
             let account = &context.accounts[order.account];
+            if !account.get_funds().are_on_ledger(&order.inputs) {
+                self.revocation_retries.waiting_orders.insert(nullifier);
+            }
             let Some(funding) = account.get_funds().create_funding(&order.inputs) else { continue };
             let totals = funding.get_totals().iter().map(|total| total.get_amount().unwrap_or(0));
             let amounts = list_input_assets(funding.get_inputs()).into_iter().zip(totals).collect();
@@ -109,12 +176,8 @@ impl Orders {
             let (keys, configuration, mut rng) =
                 (account.keys.clone(), context.configuration.clone(), context.fork_rng());
             context.effects.spawn_job(Priority::Urgent, move || {
-                Completion(Completed::RevocationProved(create_payment(
-                    &keys,
-                    &configuration,
-                    draft,
-                    &mut rng,
-                )))
+                let result = create_payment(&keys, &configuration, draft, &mut rng);
+                Completion(Completed::RevocationProved(nullifier, result))
             });
         }
     }

@@ -303,3 +303,24 @@ fn keep_quoting_to_a_client_that_cancels_its_matches_during_halts() {
     assert_eq!(fixture.count_refusals(), 3);
     check_best_quote_wins(&mut fixture);
 }
+
+#[test]
+#[should_panic(expected = "the dealer still quotes to the client")]
+fn exclude_a_client_that_revokes_every_slow_match() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.is_instructing = false;
+    for index in 0..8 {
+        fixture.submit_order(&create_order(&index.to_string(), MILLION, Mode::Proven)).unwrap();
+        fixture.run_for(300);
+        fixture.cancel_order(&index.to_string()).unwrap();
+        fixture.run_for(2_000);
+        if let Some((venue, auction)) = fixture.auctions.pop() {
+            let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
+            fixture.submit_batch(batch);
+        }
+        fixture.run_for(500);
+    }
+
+    assert!(fixture.count_refusals() >= 3);
+    assert!(fixture.count_refusals() < 8, "the dealer still quotes to the client");
+}
