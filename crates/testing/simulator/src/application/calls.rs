@@ -119,13 +119,6 @@ impl Calls {
         });
     }
 
-    /// Returns whether a call that turns on the kill switch of `member_id` has no reply yet.
-    pub fn has_pending_kill_switch(&self, member_id: &str) -> bool {
-        self.requests.values().any(|(request, _)| {
-            matches!(request, Request::Gateway(_, Call::SetKillSwitch { member, is_on: true }) if member.as_str() == member_id)
-        })
-    }
-
     pub fn list_unfinished(&self) -> impl Iterator<Item = &str> {
         self.requests.values().filter_map(|(request, _)| request.get_description())
     }

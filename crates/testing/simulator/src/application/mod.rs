@@ -3,7 +3,10 @@
 mod calls;
 mod repetition;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use rand::rngs::ChaCha8Rng;
 use vireo_crypto::PublicKey;
@@ -44,6 +47,8 @@ pub struct Application {
     start_ms: u64,
     /// The orders that a gateway has acknowledged and that are not final, with their gateways.
     open_orders: BTreeMap<String, PublicKey>,
+    /// The members that have sent a call that turns their kill switch off. Each turns it on only once.
+    resumed_members: BTreeSet<String>,
     /// The greatest height of a receipt or a deposit so far.
     pub max_receipt_height: u64,
     /// The least height of any balances, whatever `min_height` the call had.
@@ -62,6 +67,7 @@ impl Application {
             calls: Calls::default(),
             start_ms: 0,
             open_orders: BTreeMap::new(),
+            resumed_members: BTreeSet::new(),
             max_receipt_height: 0,
             min_balance_height: 0,
             is_quiescent: false,
@@ -116,6 +122,7 @@ impl Application {
         for (request_id, request) in self.calls.take_due_requests(simulation.get_time_ms()) {
             if let Request::Gateway(_, Call::SetKillSwitch { member, is_on: false }) = request {
                 self.oracle.borrow_mut().exposure.stopped_members.remove(member.as_str());
+                self.resumed_members.insert(member.to_string());
             }
             simulation.send_message(operator, request.create_envelope(request_id));
         }
@@ -252,11 +259,11 @@ impl Application {
                         switch.member == member.as_str()
                             && self.recorder.get_time_ms() < sent_ms + CONTROLS_TIMEOUT_MS
                     });
-                    self.oracle
-                        .borrow_mut()
-                        .exposure
-                        .stopped_members
-                        .insert(member.to_string(), is_replicated);
+                    // The gateway may already have applied the later call.
+                    if !self.resumed_members.contains(member.as_str()) {
+                        let exposure = &mut self.oracle.borrow_mut().exposure;
+                        exposure.stopped_members.insert(member.to_string(), is_replicated);
+                    }
                     self.end_kill_switches(|other| other == member.as_str());
                 }
             }
@@ -277,10 +284,6 @@ impl Application {
     /// Schedules the end of the kill switch of each member for which `is_selected` holds.
     fn end_kill_switches(&mut self, is_selected: impl Fn(&str) -> bool) {
         for switch in self.workload.kill_switches.iter().filter(|switch| is_selected(switch.member)) {
-            // Its reply schedules the end. The oracle cannot order two concurrent calls.
-            if self.calls.has_pending_kill_switch(switch.member) {
-                continue;
-            }
             let time_ms =
                 (self.start_ms + switch.period_ms.end).max(self.recorder.get_time_ms() + MIN_KILL_SWITCH_MS);
             self.calls
