@@ -307,6 +307,17 @@ fn keep_trading_on_a_slow_committee_while_orders_wait_for_credits() {
 }
 
 #[test]
+fn start_no_attempt_that_a_slow_committee_cannot_execute_within_the_lifetime() {
+    let mut fixture = create_fixture_with_slow_committee();
+
+    fixture.start_order(&NewOrder { lifetime_ms: Some(9_000), ..create_order("a", MILLION, Mode::Proven) });
+    fixture.run_for(10_000);
+
+    assert!(!fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Expired);
+}
+
+#[test]
 fn trade_no_cancelled_attempt_after_a_halt_of_a_slow_committee() {
     let mut fixture = create_fixture_with_slow_committee();
     fixture.committee.set_halted(true);

@@ -180,6 +180,41 @@ fn send_no_quote_to_a_venue_that_the_dealer_has_excluded_since_the_request() {
     }
 }
 
+/// Counts the orders and price messages that the client's gateway sends to venue 0 from now on.
+fn count_plaintext_items(fixture: &mut Fixture) -> Rc<Cell<usize>> {
+    let (gateway, nodes) = (get_gateway(CLIENT), fixture.network.configuration.venues[0].decision_nodes);
+    let plaintext_count = Rc::new(Cell::new(0));
+    let counter = plaintext_count.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let item_count = match envelope.decode() {
+            _ if *sender != gateway || !nodes.contains(&envelope.peer) => 0,
+            Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => orders.len(),
+            Ok(ToVenue::Price(_)) => 1,
+            _ => 0,
+        };
+        counter.update(|count| count + item_count);
+        true
+    });
+    plaintext_count
+}
+
+#[test]
+fn send_no_signed_order_to_a_venue_that_the_client_excludes_before_its_sync() {
+    for delay_ms in (0..=400).step_by(100) {
+        let mut fixture = Fixture::new_funded(6);
+        set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+        fixture.simulation.conditions.sync_delay_ms = 300..=300;
+        fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+        fixture.run_for(delay_ms);
+
+        set_venues(&mut fixture, CLIENT, &[1]).unwrap();
+        let plaintext_count = count_plaintext_items(&mut fixture);
+        fixture.wait_for_settlement("a", DEALERS[1]);
+
+        assert_eq!(plaintext_count.get(), 0, "delay_ms {delay_ms}");
+    }
+}
+
 #[test]
 fn repeat_no_order_or_price_request_at_a_venue_that_the_client_has_since_excluded() {
     for is_price_request in [false, true] {
@@ -199,20 +234,7 @@ fn repeat_no_order_or_price_request_at_a_venue_that_the_client_has_since_exclude
         fixture.run_for(100);
 
         set_venues(&mut fixture, CLIENT, &[1]).unwrap();
-        let plaintext_count = Rc::new(Cell::new(0));
-        let counter = plaintext_count.clone();
-        fixture.simulation.set_message_filter(move |sender, envelope| {
-            let item_count = match envelope.decode() {
-                _ if *sender != gateway || !nodes.contains(&envelope.peer) => 0,
-                Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
-                    orders.len()
-                }
-                Ok(ToVenue::Price(_)) => 1,
-                _ => 0,
-            };
-            counter.update(|count| count + item_count);
-            true
-        });
+        let plaintext_count = count_plaintext_items(&mut fixture);
         fixture.wait_for_reply(call_id).unwrap();
         let venue = (!is_price_request).then(|| fixture.wait_for_settlement("a", DEALERS[1]).venue);
 
