@@ -23,6 +23,8 @@ pub(super) const OUTCOME_GRACE_MS: u64 = 1_500;
 /// This many members include a correct one.
 pub(super) const CORRECT_MEMBER_COUNT: usize = DECISION_WEAK_QUORUM;
 
+/// How far a gateway's first estimate of ledger time lags a client's, since an idle ledger's latest header is that old.
+const FIRST_HEADER_AGE_MS: u64 = 750;
 const MAX_ENDED_REQUESTS: usize = 1 << 16;
 
 /// The latest requests that a venue may still ask for, and that their dealers must not be asked again.
@@ -322,9 +324,10 @@ impl Dealers {
         }
         if has_just_caught_up {
             // The log may lack the latest quotes, but a correct client signed their orders before this start.
-            let start_ms = context
-                .estimate_ledger_time_ms()
-                .saturating_sub(context.now_ms - context.replicas.failures.takeover_ms);
+            let replicas = &context.replicas.failures;
+            let lag_ms = if replicas.is_log_outdated { EXPIRY_TOLERANCE_MS } else { FIRST_HEADER_AGE_MS };
+            let start_ms = (context.estimate_ledger_time_ms() + lag_ms)
+                .saturating_sub(context.now_ms - replicas.takeover_ms);
             self.max_earlier_expiry_ms =
                 context.answers.max_quoted_expiry_ms.max(start_ms + context.get_attempt_lifetime_ms());
             self.handle_market_change(context);

@@ -28,11 +28,16 @@ fn ask_dealer(
 }
 
 fn sign_order(fixture: &mut Fixture) -> Order {
+    sign_order_after_header(fixture, 0)
+}
+
+/// A client's estimate of ledger time exceeds that of the latest header by `header_age_ms`.
+fn sign_order_after_header(fixture: &mut Fixture, header_age_ms: u64) -> Order {
     let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
     let mut order = fixture.sign_order(MILLION, "110", &DEALERS, &funding);
     let signed = &mut order.request.authorization;
     let ledger_time_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
-    signed.body.expiry_ms = ledger_time_ms + ATTEMPT_LIFETIME_MS;
+    signed.body.expiry_ms = ledger_time_ms + header_age_ms + ATTEMPT_LIFETIME_MS;
     let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
     signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
     order
@@ -162,6 +167,39 @@ fn sign_no_quote_for_a_request_that_was_declined_while_a_standby_waited() {
     fixture.run_for(1_000);
 
     assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Err(ErrorCode::NotFound));
+}
+
+/// Returns an order that is signed `header_age_ms` after the last block.
+fn create_order_between_blocks(header_age_ms: u64) -> (Fixture, Order) {
+    let mut fixture = create_signed_order().0;
+    fixture.run_for(3_000);
+    fixture.committee.set_halted(true);
+    fixture.run_for(header_age_ms);
+    let order = sign_order_after_header(&mut fixture, header_age_ms);
+    (fixture, order)
+}
+
+#[test]
+fn sign_no_quote_for_a_declined_request_on_an_empty_disk_that_starts_from_an_old_header() {
+    for header_age_ms in [400, 2_500] {
+        let (mut fixture, order) = create_order_between_blocks(header_age_ms);
+        let state = ask_dealer(&mut fixture, &order, 100, &[]);
+        assert_eq!(state, Ok(QuoteState::Declined(DeclineReason::Dealer)));
+
+        check_request_stays_ended(&mut fixture, &order, true);
+    }
+}
+
+#[test]
+fn report_no_unlogged_quote_as_declined_after_a_start_from_an_old_header() {
+    let (mut fixture, order) = create_order_between_blocks(400);
+    let synced_count = fixture.simulation.list_synced_entries(get_gateway(DEALER)).len();
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Ok(QuoteState::Sent));
+
+    fixture.simulation.roll_back_node(get_gateway(DEALER), synced_count);
+    restart_gateway(&mut fixture, false);
+
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Waiting));
 }
 
 /// The gateway runs for `duration_ms` after the decline, and then returns with its disk from before the request.
