@@ -10,14 +10,16 @@ use vireo_protocol::{Header, Nullifier};
 
 use super::{Orders, Phase};
 use crate::{
-    api::NewOrder,
-    context::{Context, SyncAction},
+    api::{Failure, NewOrder},
+    context::{Context, ORDER_EXPIRY_MARGIN_MS, SyncAction},
+    replicas::EXCLUSIVE_DURATION_MS,
     storage::{LogRecord, StoredOrder},
 };
 
 /// How long beyond the quote timeout the lease of an order with a `lifetime_ms` lasts. It is both the time in which
 /// a gateway must restart to continue the order, and the delay before its failure is final.
 const MAX_LEASE_MARGIN_MS: u64 = 14_000;
+const _: () = assert!(EXCLUSIVE_DURATION_MS + ORDER_EXPIRY_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
 /// The same for an order with the default lifetime, which need not outlast an outage.
 const DEFAULT_LEASE_MARGIN_MS: u64 = 9_000;
 /// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
@@ -138,8 +140,16 @@ impl Orders {
     /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too. Also
     /// sets each unknown deadline, once a block from after the order's acceptance has arrived.
     pub(super) fn renew_leases(&mut self, context: &mut Context) {
+        if std::mem::take(&mut context.replicas.failures.may_lack_failures) {
+            tracing::warn!(
+                "expiring the open orders, since another process may have reported their failures"
+            );
+            for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
+                self.fail_order(context, nullifier, Failure::Expired);
+            }
+        }
         let ledger_time_ms = context.estimate_ledger_time_ms();
-        if ledger_time_ms < self.next_renewal_ms {
+        if ledger_time_ms < self.next_renewal_ms || !context.replicas.failures.is_exclusive(context.now_ms) {
             return;
         }
         self.next_renewal_ms = ledger_time_ms + RENEWAL_INTERVAL_MS;

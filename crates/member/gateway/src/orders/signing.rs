@@ -64,6 +64,9 @@ impl Orders {
         let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
         };
+        if !context.replicas.failures.is_exclusive(context.now_ms) {
+            return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
+        }
         let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored);
         // The dealers with attempts left may have been suspended since the previous attempt.
         if dealers.is_empty() {

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_protocol::{
     Configuration,
-    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     wire::Outbox,
 };
 use vireo_runtime::{
@@ -48,7 +48,10 @@ struct NodeState {
     versions: Option<Vec<u64>>,
     /// That of the latest write that the node has confirmed.
     stored_index: Option<u16>,
+    /// Whether the node has listed no value, or older ones than before, so that it may have lost another process's too.
+    has_lost_values: bool,
     list_count: u64,
+    /// It is 0 while `versions` may be outdated.
     next_list_ms: u64,
     due_ms: u64,
     is_waiting: bool,
@@ -87,9 +90,22 @@ impl RegisterClient {
     pub(super) fn check_read_quorum(&mut self) -> bool {
         if !self.has_read_quorum {
             let is_read = |versions: &&Vec<u64>| self.list_needed_indexes(versions).next().is_none();
-            self.has_read_quorum = self.list_node_versions().filter(is_read).count() >= SETTLEMENT_QUORUM;
+            let listed_nodes = self.nodes.iter().filter(|node| node.next_list_ms > 0);
+            let versions = listed_nodes.filter_map(|node| node.versions.as_ref());
+            self.has_read_quorum = versions.filter(is_read).count() >= SETTLEMENT_QUORUM;
         }
         self.has_read_quorum
+    }
+
+    /// Sends no node a value before it has listed its versions again, and has returned the newer ones.
+    pub(super) fn invalidate_versions(&mut self) {
+        self.nodes.iter_mut().for_each(|node| (node.next_list_ms, node.due_ms) = (0, 0));
+    }
+
+    /// Returns whether more nodes than the fault bound have lost their values since the previous call.
+    pub(super) fn take_excess_loss(&mut self) -> bool {
+        let losses = self.nodes.iter_mut().map(|node| std::mem::take(&mut node.has_lost_values));
+        losses.filter(|has_lost_values| *has_lost_values).count() > SETTLEMENT_FAULT_BOUND
     }
 
     /// Returns the index, version and content of each new value in `indexes` from `min_version` on, oldest first.
@@ -156,6 +172,8 @@ impl RegisterClient {
                 if *request_id == nonce.wrapping_add(node.list_count) {
                     let listed_versions: BTreeMap<_, _> = versions.iter().copied().collect();
                     let get_version = |index| listed_versions.get(&index).copied().unwrap_or(0);
+                    let known_version = node.versions.iter().flatten().max().copied().unwrap_or(0);
+                    node.has_lost_values |= listed_versions.values().max() < Some(&known_version);
                     node.versions = Some((0..REGISTER_COUNT).map(get_version).collect());
                     (node.list_count, node.next_list_ms) = (node.list_count + 1, now_ms + LIST_INTERVAL_MS);
                     (node.due_ms, node.retry_delay_ms) = (0, 0);
@@ -179,6 +197,8 @@ impl RegisterClient {
             && self.insert_value(value)
         {
             self.fetched_indexes.insert(index);
+            // The process that wrote it may have written other registers too.
+            self.has_read_quorum = false;
         }
     }
 

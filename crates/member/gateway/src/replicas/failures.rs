@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_runtime::{REGISTER_COUNT, get_max_register_bytes};
 
-use super::{CONTROLS_INDEX, client::TAG_BYTES};
+use super::{CONTROLS_INDEX, Replicas, client::TAG_BYTES};
 use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
@@ -21,6 +21,9 @@ use crate::{
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
 const WRITE_INTERVAL_MS: u64 = 1_000;
+/// A process that replaces this one reports no final failure before the expiry of an attempt that is signed this long
+/// after the start of a completed write.
+pub(crate) const EXCLUSIVE_DURATION_MS: u64 = 8_000;
 /// A page is full once less than this remains, which is more than the largest failure.
 const PAGE_RESERVE_BYTES: usize = 256;
 
@@ -67,7 +70,12 @@ pub(crate) struct FailureReplicas {
     synced_version: u64,
     /// Whether this process has completed a write.
     pub(super) is_restored: bool,
+    /// The local time until which this process knows every final failure. It is `None` once that has passed.
+    exclusive_until_ms: Option<u64>,
+    /// Whether another process may have reported final failures whose copies are lost.
+    pub may_lack_failures: bool,
     is_writing: bool,
+    write_started_ms: u64,
     next_write_ms: u64,
     /// The failures that no page has yet.
     queue: VecDeque<FinalFailure>,
@@ -81,6 +89,11 @@ impl FailureReplicas {
     /// Applies a [`SyncAction::ConfirmPage`].
     pub fn confirm_page(&mut self, version: u64) {
         self.synced_version = self.synced_version.max(version);
+    }
+
+    /// Returns whether no other process can have reported a final failure that this one lacks.
+    pub fn is_exclusive(&self, now_ms: u64) -> bool {
+        Some(now_ms) < self.exclusive_until_ms
     }
 
     pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
@@ -103,7 +116,12 @@ impl Context {
         let Some(ledger_time_ms) = self.ledger.get_header().map(|header| header.ledger_time_ms) else {
             return;
         };
-        if !self.replicas.client.check_read_quorum() {
+        let Replicas { client, failures: replicas, .. } = &mut self.replicas;
+        if replicas.exclusive_until_ms.take_if(|until_ms| *until_ms <= self.now_ms).is_some() {
+            client.invalidate_versions();
+        }
+        if !client.check_read_quorum() {
+            replicas.next_write_ms = (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS);
             return;
         }
         let has_adopted_pages = self.adopt_pages();
@@ -112,11 +130,19 @@ impl Context {
             && !has_adopted_pages
             && self.replicas.client.is_replicated(replicas.page.get_index())
         {
+            let until_ms = replicas.write_started_ms + EXCLUSIVE_DURATION_MS;
+            let is_recent = self.now_ms < until_ms;
+            if is_recent || !replicas.is_restored {
+                let was_exclusive = replicas.exclusive_until_ms.replace(until_ms).is_some();
+                replicas.may_lack_failures |=
+                    self.replicas.client.take_excess_loss() && !was_exclusive && replicas.is_restored;
+            }
             (replicas.is_writing, replicas.is_restored) = (false, true);
             replicas.applied_version = replicas.version;
-            replicas.next_write_ms = match replicas.page.count_free_bytes() {
-                0 => self.now_ms,
-                _ => (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS),
+            replicas.next_write_ms = if is_recent && replicas.page.count_free_bytes() > 0 {
+                (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS)
+            } else {
+                self.now_ms
             };
             for failure in std::mem::take(&mut replicas.written_failures) {
                 apply_failure(self, failure);
@@ -197,6 +223,6 @@ impl Context {
         let (client, replicas) = (&mut self.replicas.client, &mut self.replicas.failures);
         replicas.page.synced_version = replicas.synced_version;
         client.write_value(replicas.page.get_index(), version, &replicas.page);
-        (replicas.version, replicas.is_writing) = (version, true);
+        (replicas.version, replicas.is_writing, replicas.write_started_ms) = (version, true, self.now_ms);
     }
 }

@@ -8,7 +8,7 @@ mod failures;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Secret};
 
-pub(crate) use self::failures::FinalFailure;
+pub(crate) use self::failures::{EXCLUSIVE_DURATION_MS, FinalFailure};
 use self::{client::RegisterClient, controls::ControlReplicas, failures::FailureReplicas};
 use crate::{api::Setting, storage::LogRecord};
 

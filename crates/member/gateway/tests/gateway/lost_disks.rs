@@ -270,6 +270,59 @@ fn keep_a_standbys_controls_if_a_process_with_an_earlier_change_returns() {
     assert_eq!(fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }), Ok(expected));
 }
 
+/// A standby reports an order as finally cancelled, and stops. Returns the order's failure at the replaced process.
+fn return_replaced_process(lost_disk_count: usize, register_delay_ms: u64) -> Failure {
+    let (mut fixture, gateway) = (Fixture::new_funded(19), get_gateway(CLIENT));
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_for(100);
+    let disk = fixture.simulation.copy_disk(gateway);
+    let primary = fixture.simulation.detach_process(gateway);
+    fixture.simulation.restore_disk(gateway, disk);
+    fixture.simulation.restart_node(gateway);
+    fixture.cancel_order("a").unwrap();
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Cancelled);
+    fixture.simulation.crash_node(gateway);
+    let nodes = fixture.network.configuration.settlement_nodes;
+    nodes[..lost_disk_count].iter().for_each(|node| fixture.simulation.restart_node(*node));
+    fixture.set_venues_paused(false);
+    fixture.run_for(100);
+    fixture.events.clear();
+
+    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::Register);
+    fixture.simulation.attach_process(gateway, primary);
+    fixture.run_for(register_delay_ms);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(30_000);
+
+    assert_eq!(fixture.count_trades(), 0, "the finally cancelled order has traded");
+    fixture.wait_for_failure("a")
+}
+
+#[test]
+fn trade_no_finally_cancelled_order_in_a_replaced_process_that_has_not_read_its_copies() {
+    assert_eq!(return_replaced_process(5, 10_000), Failure::Cancelled);
+}
+
+#[test]
+fn trade_no_finally_cancelled_order_in_a_replaced_process_after_every_node_has_lost_its_disk() {
+    assert_eq!(return_replaced_process(16, 0), Failure::Expired);
+}
+
+#[test]
+fn continue_an_order_after_a_long_disconnection_in_which_five_nodes_have_lost_their_disks() {
+    let mut fixture = Fixture::new_funded(20);
+    set_disconnected(&mut fixture, true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    let nodes = fixture.network.configuration.settlement_nodes;
+    nodes[..5].iter().for_each(|node| fixture.simulation.restart_node(*node));
+    fixture.run_for(30_000);
+
+    set_disconnected(&mut fixture, false);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
 #[test]
 fn keep_the_controls_of_a_disconnected_empty_disk_that_are_later_than_their_copy() {
     let mut fixture = Fixture::new_funded(17);
