@@ -20,7 +20,7 @@ use vireo_transport::Endpoint;
 use crate::{FileError, create_private_directory, read_bytes, write_private_file};
 
 /// For each owner.
-pub const REGISTER_COUNT: u16 = 1_025;
+pub const REGISTER_COUNT: u16 = 1_041;
 const FILE_VERSION: u32 = 1;
 /// The least that a value counts against a budget.
 const MIN_FILE_BYTES: usize = 4 << 10;

@@ -17,7 +17,7 @@ use vireo_runtime::{
     REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue, get_max_register_bytes,
 };
 
-use super::CONTROLS_INDEX;
+use super::{CONTROLS_INDEX, FIRST_DELTA_INDEX};
 
 const MIN_RETRY_DELAY_MS: u64 = 100;
 const MAX_RETRY_DELAY_MS: u64 = 1_000;
@@ -31,14 +31,25 @@ const LIST_INTERVAL_MS: u64 = 30_000;
 const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
 /// The first page has this size while it fits, since most dealers' gateways never have a failure.
 const INITIAL_PAGE_BYTES: usize = 1 << 10;
+pub(super) const DELTA_BYTES: usize = 1 << 10;
 pub(super) const TAG_BYTES: usize = 16;
-/// A version has an epoch, a random byte and a count of writes.
+/// A version has an epoch, a byte that starts at random and counts whole pages, and a count of the page's deltas.
 const EPOCH_SHIFT: u32 = 28;
+pub(super) const VERSIONS_PER_PAGE: u64 = 1 << (EPOCH_SHIFT - u8::BITS);
 /// An epoch is at least the ledger time in this unit, so it also follows one whose first write reached no quorum.
 const EPOCH_UNIT_MS: u64 = 16;
 
 fn get_min_ciphertext_bytes(index: u16) -> usize {
-    if index == CONTROLS_INDEX { MIN_CIPHERTEXT_BYTES } else { get_max_register_bytes(index) }
+    match index {
+        CONTROLS_INDEX => MIN_CIPHERTEXT_BYTES,
+        FIRST_DELTA_INDEX.. => DELTA_BYTES,
+        _ => get_max_register_bytes(index),
+    }
+}
+
+/// Returns the version of the whole page that a write with `version` is, or extends.
+pub(super) fn compute_page_version(version: u64) -> u64 {
+    version - version % VERSIONS_PER_PAGE
 }
 
 #[derive(Default)]
@@ -133,7 +144,7 @@ impl RegisterClient {
     /// reached only a few nodes, or only its own disk, outranks one of a later process.
     pub(super) fn create_epoch(&self, ledger_time_ms: u64, previous_version: u64) -> u64 {
         let epoch = (ledger_time_ms / EPOCH_UNIT_MS).max((previous_version >> EPOCH_SHIFT) + 1);
-        (epoch << EPOCH_SHIFT) | (u64::from(self.nonce as u8) << (EPOCH_SHIFT - u8::BITS))
+        (epoch << EPOCH_SHIFT) | (u64::from(self.nonce as u8) * VERSIONS_PER_PAGE)
     }
 
     pub(super) fn write_value(&mut self, index: u16, version: u64, content: &impl BorshSerialize) {

@@ -3,20 +3,24 @@
 //! One page is written at a time, and each process first writes the latest page again. So a write that reached only a
 //! few nodes is either completed or replaced before the gateway answers anything.
 //!
-//! The latest page is written at a fixed interval and size, whether or not it has changed. A settlement node therefore
-//! sees only when a page has filled, and when the first one has outgrown its initial size.
+//! At a fixed interval, the next of a few small registers gets a delta of a fixed size, whether or not an order has
+//! failed. A settlement node therefore sees only when a page or a delta has filled, since the whole page is then written.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
-use vireo_runtime::{REGISTER_COUNT, get_max_register_bytes};
+use vireo_protocol::Nullifier;
+use vireo_runtime::get_max_register_bytes;
 
-use super::{CONTROLS_INDEX, Replicas, client::TAG_BYTES};
+use super::{
+    CONTROLS_INDEX, DELTA_COUNT, FIRST_DELTA_INDEX, PAGE_COUNT, Replicas,
+    client::{DELTA_BYTES, TAG_BYTES, VERSIONS_PER_PAGE, compute_page_version},
+};
 use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
-    finished::Fingerprint,
+    finished::{Fingerprint, Finished, Outcome},
 };
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
@@ -34,7 +38,8 @@ pub(crate) struct FinalFailure {
     pub fingerprint: Fingerprint,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+/// A delta has the same form.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Page {
     number: u64,
     /// The highest version of a page that a gateway's log was known to have synced before this write.
@@ -46,7 +51,7 @@ struct Page {
 
 impl Page {
     fn get_index(&self) -> u16 {
-        CONTROLS_INDEX + 1 + (self.number % u64::from(REGISTER_COUNT - 1)) as u16
+        CONTROLS_INDEX + 1 + (self.number % u64::from(PAGE_COUNT)) as u16
     }
 
     fn count_free_bytes(&self) -> usize {
@@ -55,11 +60,48 @@ impl Page {
     }
 }
 
+/// Serves the clients in turn, so that one client's backlog does not delay another's failure.
+#[derive(Default)]
+struct FailureQueue {
+    failures: BTreeMap<PublicKey, VecDeque<FinalFailure>>,
+    /// The keys of `failures`.
+    clients: VecDeque<PublicKey>,
+}
+
+impl FailureQueue {
+    fn push_failure(&mut self, failure: FinalFailure) {
+        let failures = self.failures.entry(failure.client).or_default();
+        self.clients.extend(failures.is_empty().then_some(failure.client));
+        failures.push_back(failure);
+    }
+
+    fn pop_failure(&mut self) -> Option<FinalFailure> {
+        let client = self.clients.pop_front()?;
+        let failures = self.failures.get_mut(&client).expect("each queued client has failures");
+        let failure = failures.pop_front();
+        if failures.is_empty() {
+            self.failures.remove(&client);
+        } else {
+            self.clients.push_back(client);
+        }
+        failure
+    }
+
+    fn is_empty(&self) -> bool {
+        self.clients.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FailureReplicas {
+    /// It includes the failures of `deltas`.
     page: Page,
-    /// That of `page`.
+    deltas: [Vec<FinalFailure>; DELTA_COUNT],
+    /// That of the latest write.
     version: u64,
+    written_index: u16,
+    /// Whether the log has failures that no quorum has stored yet.
+    pub(super) is_backfilling: bool,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
     /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
@@ -78,7 +120,7 @@ pub(crate) struct FailureReplicas {
     write_started_ms: u64,
     next_write_ms: u64,
     /// The failures that no page has yet.
-    queue: VecDeque<FinalFailure>,
+    queue: FailureQueue,
     /// The failures that are final once `page` is replicated.
     written_failures: Vec<FinalFailure>,
     /// The highest tag of each client's failures in this process.
@@ -108,7 +150,7 @@ impl Context {
         let last_tag = replicas.last_tags.entry(failure.client).or_default();
         *last_tag = failure.order.tag.max(self.failures.get_highest_tag(&failure.client).max(*last_tag) + 1);
         failure.order.tag = *last_tag;
-        replicas.queue.push_back(failure);
+        replicas.queue.push_failure(failure);
     }
 
     /// Passes each failure that a quorum has stored to `apply_failure`, oldest first, also those of other disks.
@@ -124,11 +166,18 @@ impl Context {
             replicas.next_write_ms = (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS);
             return;
         }
-        let has_adopted_pages = self.adopt_pages();
+        let is_first_write = !(replicas.is_restored || replicas.is_writing);
+        let pages = self.take_fetched_pages();
+        let has_adopted_pages = !pages.is_empty();
+        let copies = pages.iter().flat_map(|(_, page)| &page.failures);
+        let copied_nullifiers = copies.map(|failure| failure.order.nullifier).collect();
+        if has_adopted_pages {
+            self.adopt_pages(pages);
+        }
         let replicas = &mut self.replicas.failures;
         if replicas.is_writing
             && !has_adopted_pages
-            && self.replicas.client.is_replicated(replicas.page.get_index())
+            && self.replicas.client.is_replicated(replicas.written_index)
         {
             let until_ms = replicas.write_started_ms + EXCLUSIVE_DURATION_MS;
             let is_recent = self.now_ms < until_ms;
@@ -139,6 +188,7 @@ impl Context {
             }
             (replicas.is_writing, replicas.is_restored) = (false, true);
             replicas.applied_version = replicas.version;
+            replicas.is_backfilling &= !replicas.page.is_backfilled;
             replicas.next_write_ms = if is_recent && replicas.page.count_free_bytes() > 0 {
                 (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS)
             } else {
@@ -151,37 +201,63 @@ impl Context {
             self.log.run_after_sync(SyncAction::ConfirmPage(self.replicas.failures.version));
         }
         let replicas = &self.replicas.failures;
-        let is_first_write = !(replicas.is_restored || replicas.is_writing);
         if has_adopted_pages || is_first_write {
             let previous_version = replicas.version.max(replicas.applied_version);
-            if is_first_write && !replicas.page.is_backfilled {
-                self.queue_logged_failures();
+            // A standby's pages say nothing of this disk. In a full ring, old failures would replace later ones.
+            let is_new_disk = replicas.applied_version == 0 && replicas.page.number < PAGE_COUNT.into();
+            if is_first_write && (is_new_disk || !replicas.page.is_backfilled) {
+                self.queue_logged_failures(&copied_nullifiers);
             }
             self.write_page(self.replicas.client.create_epoch(ledger_time_ms, previous_version));
         } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
-            self.fill_page();
-            self.write_page(self.replicas.failures.version + 1);
+            self.write_queued_failures();
         }
     }
 
-    /// Queues the failures of an earlier release, or those whose pages the nodes have lost.
-    fn queue_logged_failures(&mut self) {
-        let failures = self.failures.list_entries().into_iter().filter_map(|(client, order)| {
-            let finished = self.finished.get(&order.nullifier)?;
-            let fingerprint = finished.fingerprint.filter(|_| finished.outcome.get_sequences().is_none())?;
-            Some(FinalFailure { client, order: order.clone(), fingerprint })
-        });
-        self.replicas.failures.queue.extend(failures);
+    /// Queues the log's failures that are not among `copied_nullifiers`: those of an earlier release, or those whose pages
+    /// the nodes have lost.
+    fn queue_logged_failures(&mut self, copied_nullifiers: &BTreeSet<Nullifier>) {
+        let replicas = &mut self.replicas.failures;
+        for (client, order) in self.failures.list_entries() {
+            if !copied_nullifiers.contains(&order.nullifier)
+                && let Some(Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(_) }) =
+                    self.finished.get(&order.nullifier)
+            {
+                replicas.queue.push_failure(FinalFailure { client, order: order.clone(), fingerprint });
+            }
+        }
+        replicas.is_backfilling = !replicas.queue.is_empty();
+        replicas.page.is_backfilled = !replicas.is_backfilling;
     }
 
-    /// Continues from the latest page of another process, and returns whether there is one.
-    fn adopt_pages(&mut self) -> bool {
-        let replicas = &mut self.replicas.failures;
-        let min_version = replicas.applied_version.max(replicas.version + 1);
-        let pages = self.replicas.client.take_fetched_values::<Page>(CONTROLS_INDEX + 1.., min_version);
-        let Some(last_number) = pages.last().map(|(.., page)| page.number) else { return false };
+    /// Returns the pages that other processes have written since this disk's latest, with their versions, oldest first.
+    fn take_fetched_pages(&mut self) -> Vec<(u64, Page)> {
+        let Replicas { client, failures: replicas, .. } = &mut self.replicas;
+        let min_version = compute_page_version(replicas.applied_version).max(replicas.version + 1);
+        let values = client.take_fetched_values::<Page>(CONTROLS_INDEX + 1.., min_version);
+        let mut pages = Vec::<(u64, Page)>::new();
+        for (index, version, content) in values {
+            if index < FIRST_DELTA_INDEX {
+                pages.push((version, content));
+            } else if let Some((page_version, page)) = pages.last_mut()
+                && compute_page_version(*page_version) == compute_page_version(version)
+            {
+                page.failures.extend(content.failures);
+                page.failures.sort_by_key(|failure| failure.order.tag);
+                (*page_version, page.synced_version) = (version, content.synced_version);
+                page.is_backfilled = content.is_backfilled;
+            }
+        }
+        let last_number = pages.last().map_or(0, |(_, page)| page.number);
         // A page with a higher number and a lower version never reached a quorum.
-        for (_, version, page) in pages.into_iter().filter(|(.., page)| page.number <= last_number) {
+        pages.retain(|(_, page)| page.number <= last_number);
+        pages
+    }
+
+    /// Continues from the last of `pages`.
+    fn adopt_pages(&mut self, pages: Vec<(u64, Page)>) {
+        let replicas = &mut self.replicas.failures;
+        for (version, page) in pages {
             for failure in &page.failures {
                 let last_tag = replicas.last_tags.entry(failure.client).or_default();
                 // The tags of an earlier release's disk need not be in the order of the copies.
@@ -202,27 +278,52 @@ impl Context {
                 replicas.page = page;
             }
         }
-        true
+        // A backfill can follow a standby's later failures.
+        replicas.written_failures.sort_by_key(|failure| failure.order.tag);
     }
 
-    fn fill_page(&mut self) {
-        let FailureReplicas { page, queue, written_failures, .. } = &mut self.replicas.failures;
-        if page.count_free_bytes() == 0 {
+    /// Adds queued failures to the page, and writes them as a delta if they fit.
+    fn write_queued_failures(&mut self) {
+        let FailureReplicas { page, deltas, version, queue, written_failures, .. } =
+            &mut self.replicas.failures;
+        let is_new_page = page.count_free_bytes() == 0;
+        if is_new_page {
             (page.number, page.failures) = (page.number + 1, Vec::new());
         }
-        let mut free_bytes = page.count_free_bytes();
-        while let Some(failure) = queue.pop_front_if(|_| free_bytes > 0) {
+        let (version, mut free_bytes) = (*version + 1, page.count_free_bytes());
+        let delta_index = (version % DELTA_COUNT as u64) as usize;
+        while free_bytes > 0
+            && let Some(failure) = queue.pop_failure()
+        {
             free_bytes = free_bytes.saturating_sub(count_bytes(&failure));
             page.failures.push(failure.clone());
+            deltas[delta_index].push(failure.clone());
             written_failures.push(failure);
         }
         page.is_backfilled |= queue.is_empty();
+        let delta = Page { failures: deltas[delta_index].clone(), ..*page };
+        if is_new_page
+            || free_bytes == 0
+            || count_bytes(&delta) + TAG_BYTES > DELTA_BYTES
+            || version.is_multiple_of(VERSIONS_PER_PAGE)
+        {
+            self.write_page(version.next_multiple_of(VERSIONS_PER_PAGE));
+        } else {
+            self.start_write(FIRST_DELTA_INDEX + delta_index as u16, version, delta);
+        }
     }
 
     fn write_page(&mut self, version: u64) {
-        let (client, replicas) = (&mut self.replicas.client, &mut self.replicas.failures);
-        replicas.page.synced_version = replicas.synced_version;
-        client.write_value(replicas.page.get_index(), version, &replicas.page);
-        (replicas.version, replicas.is_writing, replicas.write_started_ms) = (version, true, self.now_ms);
+        let replicas = &mut self.replicas.failures;
+        replicas.deltas = Default::default();
+        let page = replicas.page.clone();
+        self.start_write(page.get_index(), version, page);
+    }
+
+    fn start_write(&mut self, index: u16, version: u64, content: Page) {
+        let Replicas { client, failures: replicas, .. } = &mut self.replicas;
+        client.write_value(index, version, &Page { synced_version: replicas.synced_version, ..content });
+        (replicas.version, replicas.written_index) = (version, index);
+        (replicas.is_writing, replicas.write_started_ms) = (true, self.now_ms);
     }
 }

@@ -9,17 +9,26 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Secret};
 
 pub(crate) use self::failures::{EXCLUSIVE_DURATION_MS, FinalFailure};
-use self::{client::RegisterClient, controls::ControlReplicas, failures::FailureReplicas};
+use self::{
+    client::{RegisterClient, compute_page_version},
+    controls::ControlReplicas,
+    failures::FailureReplicas,
+};
 use crate::{api::Setting, storage::LogRecord};
 
-/// The other registers hold pages of failures.
 const CONTROLS_INDEX: u16 = 0;
+/// The registers after that of the controls are a ring of this many pages of failures.
+const PAGE_COUNT: u16 = 1_024;
+/// The remaining registers hold deltas: the failures that the latest page has gained since it was written whole.
+const FIRST_DELTA_INDEX: u16 = CONTROLS_INDEX + 1 + PAGE_COUNT;
+const DELTA_COUNT: usize = (vireo_runtime::REGISTER_COUNT - FIRST_DELTA_INDEX) as usize;
 
 /// How much of the copies a disk reflects.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReplicaProgress {
     controls_version: u64,
     unreplicated_settings: Vec<(PublicKey, Setting)>,
+    /// It is 0 until every failure of the disk has a copy.
     failures_version: u64,
     is_log_outdated: bool,
 }
@@ -46,7 +55,7 @@ impl Replicas {
         LogRecord::Replicated(ReplicaProgress {
             controls_version: self.controls.version,
             unreplicated_settings: self.controls.unreplicated_settings.keys().copied().collect(),
-            failures_version: self.failures.applied_version,
+            failures_version: if self.failures.is_backfilling { 0 } else { self.failures.applied_version },
             is_log_outdated: self.failures.is_log_outdated,
         })
     }
@@ -58,7 +67,7 @@ impl Replicas {
             progress.unreplicated_settings.into_iter().map(|setting| (setting, 0)).collect();
         self.failures.applied_version = progress.failures_version;
         self.failures.is_log_outdated = progress.is_log_outdated;
-        self.client.min_page_version = progress.failures_version;
+        self.client.min_page_version = compute_page_version(progress.failures_version);
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {

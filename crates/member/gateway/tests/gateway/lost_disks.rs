@@ -139,21 +139,81 @@ fn keep_a_failure_that_is_older_than_the_index_of_finished_orders() {
     assert_eq!(fixture.submit_order(&other_order).unwrap_err().code, ErrorCode::Conflict);
 }
 
+fn list_failures(fixture: &mut Fixture) -> Vec<FailedOrder> {
+    let mut orders = Vec::<FailedOrder>::new();
+    loop {
+        let after_tag = orders.last().map(|order| order.tag);
+        match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
+            Ok(Reply::Failures(page)) if page.is_empty() => return orders,
+            Ok(Reply::Failures(page)) => orders.extend(page),
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+}
+
+/// Returns an order that expires when it is accepted.
+fn create_old_order(order_id: &str) -> NewOrder {
+    NewOrder { received_unix_ms: Some(0), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+#[test]
+fn restore_the_failures_of_pages_and_deltas_on_any_disk() {
+    use rand::{RngExt, SeedableRng};
+
+    let (mut fixture, gateway) = (Fixture::new(21), get_gateway(CLIENT));
+    let (mut rng, mut order_count) = (rand::rngs::ChaCha12Rng::seed_from_u64(21), 0);
+    let mut disks = vec![fixture.simulation.copy_disk(gateway)];
+    for round in 0..12 {
+        fixture.run_for(20_000);
+        for _ in 0..rng.random_range(1..40) {
+            for _ in 0..[0, 1, 2, 3, 1 + 30 * (round % 2)][rng.random_range(0..5)] {
+                order_count += 1;
+                fixture.submit_order(&create_old_order(&format!("order-{order_count}"))).unwrap();
+            }
+            fixture.run_for(1_000);
+        }
+        fixture.run_for(3_000);
+        let expected = list_failures(&mut fixture);
+        assert_eq!(expected.len(), order_count);
+        disks.push(fixture.simulation.copy_disk(gateway));
+
+        match round % 3 {
+            0 => fixture.simulation.crash_node(gateway),
+            1 => {
+                fixture.simulation.restore_disk(gateway, disks.swap_remove(rng.random_range(0..disks.len())))
+            }
+            _ => fixture.simulation.wipe_node(gateway),
+        }
+        fixture.simulation.restart_node(gateway);
+
+        assert_eq!(list_failures(&mut fixture), expected, "in round {round}");
+    }
+}
+
+#[test]
+fn finish_a_members_failure_during_the_backlog_of_another() {
+    let (mut fixture, member) = (Fixture::new(22), parse_member(NEW_CLIENT));
+    crate::hosted_members::admit_member(&mut fixture, NEW_CLIENT, CLIENT);
+    fixture.run_for(20_000);
+    fixture.simulation.conditions.message_delay_ms = 50..=50;
+    for batch in 0..20 {
+        for index in 0..250 {
+            fixture.start_order(&create_old_order(&format!("{:0>MAX_ID_BYTES$}", batch * 250 + index)));
+        }
+        fixture.run_for(50);
+    }
+    fixture.run_for(1_000);
+
+    fixture.send_call(NEW_CLIENT, Call::SubmitOrder { member, order: create_old_order("a") }).unwrap();
+    fixture.run_for(2_000);
+
+    assert!(fixture.list_order_statuses("a").into_iter().any(OrderStatus::is_final));
+}
+
 /// The first nodes lose their registers `delay_ms` after the gateway's restart.
 fn check_copying_of_pages(delay_ms: u64) {
     const ORDER_COUNT: usize = 500;
     let (mut fixture, gateway) = (Fixture::new(8), get_gateway(CLIENT));
-    let list_failures = |fixture: &mut Fixture| {
-        let mut orders = Vec::<FailedOrder>::new();
-        loop {
-            let after_tag = orders.last().map(|order| order.tag);
-            match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
-                Ok(Reply::Failures(page)) if page.is_empty() => return orders,
-                Ok(Reply::Failures(page)) => orders.extend(page),
-                reply => panic!("unexpected reply {reply:?}"),
-            }
-        }
-    };
     for index in 0..ORDER_COUNT {
         fixture.submit_order(&create_order(&format!("{index:0>60}"), MILLION, Mode::Proven)).unwrap();
     }
@@ -407,10 +467,6 @@ fn keep_a_failure_without_a_copy_after_the_loss_of_its_disk() {
 fn keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk() {
     const BATCH_LENGTH: usize = 250;
     let (mut fixture, gateway) = (Fixture::new(15), get_gateway(CLIENT));
-    let create_old_order = |order_id: &str| NewOrder {
-        received_unix_ms: Some(0),
-        ..create_order(order_id, MILLION, Mode::Proven)
-    };
     fixture.run_for(20_000);
     fixture.submit_order(&create_old_order("a")).unwrap();
     fixture.wait_for_failure("a");
@@ -456,7 +512,6 @@ fn send_little_from_an_idle_gateway_without_failures() {
 }
 
 #[test]
-#[should_panic(expected = "an idle gateway sends")]
 fn send_little_from_an_idle_gateway_with_twenty_failures() {
     check_idle_uplink(20);
 }

@@ -135,6 +135,32 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
 }
 
 #[test]
+fn copy_the_failures_of_a_version_3_log_although_an_empty_standby_has_started_first() {
+    let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    fixture.submit_order(&create_test_order("new")).unwrap();
+    fixture.wait_for_failure("new");
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let nullifier = compute_order_nullifier(&network_id, &client, &keys.viewing_key.derive_order_tag("old"));
+    let changes = (
+        2u32,
+        (0u8, client, create_terms("old"), 0u16, 0u64),
+        (2u8, nullifier, Some(1u64), 0u8, Failure::Unfunded),
+    );
+    let entry = encode(&(3u32, network_id, 0u64, 0u8, changes));
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries([entry]));
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(3_000);
+
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+
+    let reply =
+        fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag: None });
+    let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
+    assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["old", "new"]);
+}
+
+#[test]
 fn restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint() {
     let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
     fixture.submit_order(&create_test_order("a")).unwrap();
