@@ -17,6 +17,14 @@ its event now wait, and the entry for a reply is written at once. That costs up 
 without showing them. That costs a sync a second, and the dealer's part in the auctions that were open at such a start.
 An independent model tester started a standby while the primary still answered, so that start now counts from the read of the page.
 
+**A standby that started directly after the crash** still showed a declined request, in one of five runs of an independent model tester. It compared the order's expiry with its own
+estimate of ledger time, which starts from a header that can be half a second old, while the client's estimate had run on. The bound, which also decides whether a decline is provisional, now has a margin of 750 ms.
+A header is older than that while leaders fail, so each periodic write also carries the latest expiry that its gateway has declined, or may decline before the next. That costs a dealer with an outdated log the auctions of
+up to 1.5 s. A plain margin of 3 s was tried first, and lost a best quote in the simulator's seed 17. The tests end with `from_an_old_header`.
+
+In a halt without a quorum neither works: no node stores the bound, and clients' estimates run up to 11 s ahead of the last header. Only withholding every request for that long after each loss of a disk would cover it.
+`sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum` is expected to fail.
+
 **Open.** A copy of the disk from the last 2 s before a crash has the version that the nodes know, so it looks like the latest. Closing that needs a write to the nodes before each decline is reported, which either
 shows them every decline or delays each by a second.
 

@@ -11,6 +11,17 @@
 - **Cost:** one more round of requests at a start. A node keeps 32 holders for each of 65,536 tokens.
 - **Failed attempt:** the holders were at first only in memory. Another tester restarted the nodes in turn, and 24 of 24 cancelled orders then settled. They are
   now also appended to a file.
-- **Not fixed:** the file is not synced at each record, and no node copies it to another. If six nodes lose it while the old process is away, that process can
-  regain the lease, and may sign before it has read the [replicated](bug-state-lost-with-the-disk.md) failures again.
 - **Test:** `runtime::return_no_lease_to_a_process_whose_replacement_has_stopped`.
+
+## After the nodes forget a holder
+
+- **Found by:** a model that read the fix.
+- **Cause:** a node forgets a holder with its disk, or after 32 later ones. The old process then regained the lease, and signed before it had read the
+  [replicated](bug-state-lost-with-the-disk.md) failures again, or found none.
+- **Fix:** the gateway no longer relies on the lease for this. A completed periodic write proves that no replacement had started before it, and a replacement reports no final
+  failure in its first 17 s plus the quote timeout. So a gateway signs attempts and renews their leases only for 8 s from the start of such a write. After a longer gap it lists
+  every node's registers again, and applies a replacement's pages once 11 nodes are read. If over five nodes list nothing, or older versions than before, it cannot know, and expires its open orders.
+- **Rejected:** a node that refuses every holder it does not remember would stop a correct gateway after a halt in which other nodes return than had failed.
+  Expiring the orders after every gap would undo [an earlier fix](bug-order-expired-after-disconnection.md).
+- **Cost:** orders wait while a gateway cannot write to 11 nodes for 8 s, and for up to two more writes after that. If every copy is lost, the order's reason becomes `expired`.
+- **Tests:** those that start with `gateway::trade_no_finally_cancelled_order_in_a_replaced_process`. They replace a test of one node's table, which showed only that a node without its disk grants the lease.

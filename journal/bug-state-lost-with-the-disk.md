@@ -15,7 +15,7 @@
 
 ## Fix
 
-Each gateway has 1,025 versioned registers at every settlement node: one for the controls, and a ring of pages for failures. It writes to 11 nodes and
+Each gateway has 1,041 versioned registers at every settlement node: one for the controls, and a ring of pages for failures with their deltas. It writes to 11 nodes and
 reads 11, which share a correct one. It applies no ledger update, and so signs nothing, before it has read them and written its latest page again.
 That write replaces any that reached only a few nodes. It also starts the process's [epoch](bug-failback-undid-a-standbys-controls.md), from which all its versions count. The running gateway copies registers to nodes that
 lack them. A failure that leaves the index keeps its reason and fingerprint in the entry that an old trade has.
@@ -45,7 +45,11 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 ## Later corrections
 
 - Failures from before the upgrade had no copy. A gateway now queues its whole log of failures at each start until a page records that they were all written
-  (`gateway::keep_a_failure_without_a_copy_after_the_loss_of_its_disk`). New failures wait behind them.
+  (`gateway::keep_a_failure_without_a_copy_after_the_loss_of_its_disk`). The same member's new failures wait behind them.
+- An empty standby that started first made that record for a log that it did not have, as a model that read the code suspected. The log itself now records that its failures have copies
+  (`gateway::copy_the_failures_of_a_version_3_log_although_an_empty_standby_has_started_first`). A ring that is already full gets no backfill, which would replace later failures.
+- All members' failures shared one queue, so one member's backlog kept another's failure provisional. Each member now has its own, and they take turns
+  (`gateway::finish_a_members_failure_during_the_backlog_of_another`).
 - A copy was skipped if its tag was below those of the disk, so an independent model tester traded a failed order after restoring a backup of release 0.1. A copy now also applies if the disk has
   no outcome for its order (`gateway::restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint`).
 - A gateway asked an idle node for an old page that another node had lost only at its next list of versions, up to 30 s later. An independent model tester wiped the nodes in turn,

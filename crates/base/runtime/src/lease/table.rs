@@ -171,29 +171,6 @@ mod tests {
         assert!(hold_lease(2, true) && hold_lease(3, false));
     }
 
-    /// A quorum of such nodes needs six that have lost their disks.
-    #[test]
-    #[should_panic(expected = "the replaced process has regained the lease")]
-    fn return_no_lease_to_a_replaced_process_after_the_loss_of_the_nodes_disk() {
-        let hold_lease = |table: &mut LeaseTable, holder: u8| {
-            let (peer, token, holder_id) = (PublicKey([holder; 32]), Digest([7; 32]), holder.into());
-            let request =
-                LeaseRequest { token, holder_id, is_shared_key: false, has_held_lease: true, sent_ms: 0 };
-            let response = table.handle_event(&TransportEvent::Message(Envelope::new(peer, &request)));
-            table.handle_event(&TransportEvent::Disconnected(peer));
-            response.unwrap().decode::<LeaseResponse>().unwrap().is_granted
-        };
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("lease-holders");
-        let mut table = LeaseTable::open(&path).unwrap();
-        assert!(hold_lease(&mut table, 1) && hold_lease(&mut table, 2));
-
-        std::fs::remove_file(&path).unwrap();
-
-        let mut table = LeaseTable::open(&path).unwrap();
-        assert!(!hold_lease(&mut table, 1), "the replaced process has regained the lease");
-    }
-
     #[test]
     fn pass_a_lease_on_only_after_a_disconnect_or_its_expiry() {
         let (mut table, start) = (LeaseTable::default(), Instant::now());

@@ -37,6 +37,10 @@ impl AnswerLog {
         }
     }
 
+    pub fn get_max_unquoted_expiry_ms(&self) -> u64 {
+        self.unquoted_requests.last().map_or(0, |(expiry_ms, ..)| *expiry_ms)
+    }
+
     pub(super) fn remove_expired_requests(&mut self, ledger_time_ms: u64) {
         while self.unquoted_requests.first().is_some_and(|(expiry_ms, ..)| *expiry_ms <= ledger_time_ms) {
             self.unquoted_requests.pop_first();

@@ -325,11 +325,13 @@ impl Dealers {
         if has_just_caught_up {
             // The log may lack the latest quotes, but a correct client signed their orders before this start.
             let replicas = &context.replicas.failures;
-            let lag_ms = if replicas.is_log_outdated { EXPIRY_TOLERANCE_MS } else { FIRST_HEADER_AGE_MS };
-            let start_ms = (context.estimate_ledger_time_ms() + lag_ms)
+            let start_ms = (context.estimate_ledger_time_ms() + FIRST_HEADER_AGE_MS)
                 .saturating_sub(context.now_ms - replicas.takeover_ms);
-            self.max_earlier_expiry_ms =
-                context.answers.max_quoted_expiry_ms.max(start_ms + context.get_attempt_lifetime_ms());
+            self.max_earlier_expiry_ms = context
+                .answers
+                .max_quoted_expiry_ms
+                .max(start_ms + context.get_attempt_lifetime_ms())
+                .max(replicas.max_unlogged_expiry_ms);
             self.handle_market_change(context);
         }
         let (now_ms, max_age_ms) =

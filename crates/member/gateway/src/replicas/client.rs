@@ -3,7 +3,10 @@
 //! A value that 11 nodes have stored is at one correct node of any 11 that are read. The cipher authenticates each
 //! value with its index and version, so a lying node can only withhold one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, Read},
+};
 
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce, aead::Aead};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -130,7 +133,9 @@ impl RegisterClient {
             .filter(|value| value.version >= min_version)
             .map(|value| {
                 let plaintext = self.decrypt_value(value).expect("a fetched value is authentic");
-                let content = T::deserialize(&mut &plaintext[..]).expect("a gateway has encoded the value");
+                // An appended field reads as zero, whatever the length of the padding.
+                let content = T::deserialize_reader(&mut plaintext.chain(io::repeat(0)))
+                    .expect("a gateway has encoded the value");
                 (value.index, value.version, content)
             })
             .collect();

@@ -47,6 +47,8 @@ struct Page {
     /// Whether this page and the earlier ones include the failures that the log had before the first page.
     is_backfilled: bool,
     failures: Vec<FinalFailure>,
+    /// The latest expiry of an order whose request the writer has ended, or may end before its next write.
+    max_expiry_ms: u64,
 }
 
 impl Page {
@@ -108,6 +110,8 @@ pub(crate) struct FailureReplicas {
     pub is_log_outdated: bool,
     /// The local time by which any earlier process had stopped. A standby can start before that.
     pub takeover_ms: u64,
+    /// The [`Page::max_expiry_ms`] of the latest page, if the log is outdated.
+    pub max_unlogged_expiry_ms: u64,
     /// The [`Page::synced_version`] of the next write.
     synced_version: u64,
     /// Whether this process has completed a write.
@@ -245,7 +249,7 @@ impl Context {
                 page.failures.extend(content.failures);
                 page.failures.sort_by_key(|failure| failure.order.tag);
                 (*page_version, page.synced_version) = (version, content.synced_version);
-                page.is_backfilled = content.is_backfilled;
+                (page.is_backfilled, page.max_expiry_ms) = (content.is_backfilled, content.max_expiry_ms);
             }
         }
         let last_number = pages.last().map_or(0, |(_, page)| page.number);
@@ -272,6 +276,9 @@ impl Context {
             if page.synced_version > replicas.applied_version {
                 // Only the holder of the lease can read a register.
                 (replicas.is_log_outdated, replicas.takeover_ms) = (true, self.now_ms);
+            }
+            if replicas.is_log_outdated {
+                replicas.max_unlogged_expiry_ms = page.max_expiry_ms;
             }
             replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
@@ -321,8 +328,17 @@ impl Context {
     }
 
     fn start_write(&mut self, index: u16, version: u64, content: Page) {
+        // The next write completes within about half an interval of its start.
+        let max_expiry_ms =
+            (self.estimate_ledger_time_ms() + WRITE_INTERVAL_MS * 3 / 2 + self.get_attempt_lifetime_ms())
+                .max(self.answers.get_max_unquoted_expiry_ms())
+                .max(self.replicas.failures.max_unlogged_expiry_ms);
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        client.write_value(index, version, &Page { synced_version: replicas.synced_version, ..content });
+        client.write_value(
+            index,
+            version,
+            &Page { synced_version: replicas.synced_version, max_expiry_ms, ..content },
+        );
         (replicas.version, replicas.written_index) = (version, index);
         (replicas.is_writing, replicas.write_started_ms) = (true, self.now_ms);
     }

@@ -2,7 +2,10 @@
 
 use vireo_gateway::api::*;
 use vireo_market::{Order, messages::ToMember};
-use vireo_protocol::{Mode, wire::Envelope};
+use vireo_protocol::{
+    Mode,
+    wire::{Channel, Envelope},
+};
 use vireo_prover::testing::{derive_test_key, derive_test_keys};
 
 use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
@@ -188,6 +191,22 @@ fn sign_no_quote_for_a_declined_request_on_an_empty_disk_that_starts_from_an_old
 
         check_request_stays_ended(&mut fixture, &order, true);
     }
+}
+
+#[test]
+#[should_panic(expected = "an ended request is quoted")]
+fn sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum() {
+    let mut fixture = create_signed_order().0;
+    fixture.run_for(3_000);
+    fixture.committee.set_halted(true);
+    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::Register);
+    fixture.run_for(2_500);
+    let order = sign_order_after_header(&mut fixture, 2_500);
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+    fixture.simulation.crash_node(get_gateway(DEALER));
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    check_request_stays_ended(&mut fixture, &order, true);
 }
 
 #[test]
