@@ -314,3 +314,31 @@ fn let_no_copy_of_an_older_call_overwrite_a_newer_one() {
         assert_eq!(read_settings(&mut fixture), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the copy has replaced the later limits")]
+fn keep_limits_that_an_empty_disk_took_during_a_halt() {
+    let (mut fixture, gateway) = (Fixture::new_funded(17), get_gateway(BEST_DEALER));
+    let create_limits =
+        |max_client_unfilled_requests| DealerLimits { max_client_unfilled_requests, ..Default::default() };
+    set_limits(&mut fixture, create_limits(100)).unwrap();
+    fixture.run_for(2_000);
+    fixture.committee.set_halted(true);
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != gateway || envelope.channel == vireo_protocol::wire::Channel::GatewayResponse
+    });
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+    set_limits(&mut fixture, create_limits(10)).unwrap();
+    fixture.run_for(5_000);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    let reply = fixture.send_call(BEST_DEALER, Call::GetControls { member: parse_member(BEST_DEALER) });
+    let Ok(Reply::Controls(controls)) = reply else { panic!("unexpected reply {reply:?}") };
+    assert!(
+        controls.limits == create_limits(10) || controls.is_kill_switch_on,
+        "the dealer trades under old limits"
+    );
+    assert_eq!(controls.limits, create_limits(10), "the copy has replaced the later limits");
+}
