@@ -97,22 +97,7 @@ impl Acceptor {
                 unhosted_members.entry(member.clone()).or_insert_with(|| MemberRecords::new(member));
             records.restore_change(change, generation);
         })?;
-        let context = Context {
-            time: Time::default(),
-            clock_lag_ms: 0,
-            started_ms: None,
-            network_id,
-            instruments: Instruments::new(&market),
-            market,
-            is_catching_up: true,
-            is_reconnection_period: true,
-            log,
-            calls: BTreeMap::new(),
-            last_call_id: 0,
-            immediate_actions: Vec::new(),
-            synced_actions: Vec::new(),
-            writes: BTreeMap::new(),
-        };
+        let context = Context::new(network_id, market, log);
         let events = EventReader {
             cursor: EventCursor::END,
             certificates: BTreeMap::new(),

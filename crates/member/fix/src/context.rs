@@ -95,6 +95,27 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(network_id: NetworkId, market: Arc<Market>, log: LogWriter) -> Self {
+        Self {
+            time: Time::default(),
+            clock_lag_ms: 0,
+            started_ms: None,
+            network_id,
+            instruments: Instruments::new(&market),
+            market,
+            is_catching_up: true,
+            is_reconnection_period: true,
+            log,
+            calls: BTreeMap::new(),
+            last_call_id: 0,
+            immediate_actions: Vec::new(),
+            synced_actions: Vec::new(),
+            writes: BTreeMap::new(),
+        }
+    }
+}
+
+impl Context {
     /// Returns the time for the terms of orders and quotes, which is never behind the core's.
     pub fn get_market_time(&self) -> UtcTimestamp {
         UtcTimestamp(self.time.utc.0 + self.clock_lag_ms)

@@ -297,16 +297,36 @@ impl Session {
 mod tests {
     use std::sync::Arc;
 
+    use vireo_protocol::NetworkId;
+    use vireo_prover::testing::create_market_spec;
+
     use super::*;
     use crate::{
         codec::{Header, UtcTimestamp},
         session::{SentMessage, retained_reports::VISIT_COUNT},
-        storage::Logged,
+        storage::{LogWriter, Logged},
     };
+
+    fn encode_frame(body: &Body, sequence: u64) -> Vec<u8> {
+        let header = Header {
+            sender: "client",
+            target: ACCEPTOR_COMP_ID,
+            sequence,
+            sending_time: UtcTimestamp(0),
+            original_sending_time: None,
+            is_possible_resend: false,
+        };
+        let mut frame = Vec::new();
+        body.encode_frame(&header, &mut frame);
+        frame
+    }
 
     #[test]
     fn visit_a_logarithmic_number_of_reports_for_each_resend_request() {
-        const REPORT_COUNT: u64 = 4_096;
+        const REPORT_COUNT: u64 = 65_536;
+        let (network_id, market) = (NetworkId([0; 32]), create_market_spec().try_into().unwrap());
+        let log = LogWriter::recover(network_id, usize::MAX, &[], |_, _, _| {}).unwrap();
+        let context = &mut Context::new(network_id, Arc::new(market), log);
         let (mut session, sending_time) = (Session::new("client".parse().unwrap()), UtcTimestamp(0));
         let body = Body::new(MessageType::ExecutionReport);
         let value = Arc::new(SentMessage { body, sending_time, is_possible_resend: false });
@@ -320,29 +340,27 @@ mod tests {
             first_unconfirmed: next_outbound,
         });
         session.finish_restoring();
-        let header = Header {
-            sender: "client",
-            target: ACCEPTOR_COMP_ID,
-            sequence: 1,
-            sending_time,
-            original_sending_time: None,
-            is_possible_resend: false,
-        };
+        let logon =
+            Body::new(MessageType::Logon).add_field(tag::ENCRYPT_METHOD, 0).add_field(tag::HEART_BT_INT, 30);
+        session.log_on(context, 0, &Message::parse(&encode_frame(&logon, 1)).unwrap());
 
         for sequence in (1..=REPORT_COUNT).rev() {
-            let mut frame = Vec::new();
-            Body::new(MessageType::ResendRequest)
+            session.handle_written(context.writes.remove(&0).unwrap().len());
+            let request = Body::new(MessageType::ResendRequest)
                 .add_field(tag::BEGIN_SEQ_NO, sequence)
-                .add_field(tag::END_SEQ_NO, sequence)
-                .encode_frame(&header, &mut frame);
+                .add_field(tag::END_SEQ_NO, sequence);
+            let frame = encode_frame(&request, session.numbers.next_inbound);
             VISIT_COUNT.set(0);
 
-            session.start_resend(&Message::parse(&frame).unwrap()).unwrap();
+            session.receive_message(context, &Message::parse(&frame).unwrap());
+            session.advance(context);
 
+            assert!(String::from_utf8_lossy(&context.writes[&0]).contains(&format!("\x0134={sequence}\x01")));
             assert_eq!(session.unconfirmed_count as u64, next_outbound - sequence);
             let (visit_count, max_visit_count) = (VISIT_COUNT.get(), 2 * u64::from(REPORT_COUNT.ilog2()));
+            // A count that bypasses the binary search leaves only the visit of the resent report.
             assert!(
-                (1..=max_visit_count).contains(&visit_count),
+                (2..=max_visit_count).contains(&visit_count),
                 "{visit_count} visits for BeginSeqNo {sequence}"
             );
         }
