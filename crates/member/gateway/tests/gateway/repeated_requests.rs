@@ -146,6 +146,23 @@ fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_
 }
 
 #[test]
+fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_event() {
+    let (mut fixture, order) = create_signed_order();
+    fixture.simulation.conditions.sync_delay_ms = 200..=200;
+    let message = ToMember::Requests(vec![(derive_test_key(DEALER), order.request.clone().into())]);
+    fixture.simulation.send_message(get_decision_node(0, 0), Envelope::new(get_gateway(DEALER), &message));
+    fixture.run_for(100);
+    fixture.start_call(DEALER, Call::SetKillSwitch { member: parse_member(DEALER), is_on: true });
+    fixture.run_until(|fixture| !fixture.list_quote_states(DEALER).is_empty());
+    assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Declined(DeclineReason::KillSwitch)]);
+
+    let synced_count = fixture.simulation.list_synced_entries(get_gateway(DEALER)).len();
+    fixture.simulation.roll_back_node(get_gateway(DEALER), synced_count);
+
+    check_request_stays_ended(&mut fixture, &order, false);
+}
+
+#[test]
 fn sign_no_quote_for_a_declined_request_after_a_disk_loss_and_another_restart() {
     let (mut fixture, order) = create_signed_order();
     assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
