@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vireo_gateway::api::EventKind;
 use vireo_protocol::{
     Mode, PaymentKind, Submission,
     limits::SETTLEMENT_FAULT_BOUND,
@@ -13,7 +14,7 @@ use vireo_prover::{
     testing::{BOND_ID, derive_test_keys},
 };
 
-use super::spoil_quotes;
+use super::{delay_stored_submissions, penalties::withhold_submissions, spoil_quotes};
 use crate::fixture::*;
 
 #[test]
@@ -106,4 +107,44 @@ fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
     }
 
     assert!(fixture.count_refusals() < 12, "the dealer fails every first match");
+}
+
+#[test]
+fn keep_the_best_dealer_if_its_first_quote_precedes_the_split_that_creates_its_notes() {
+    let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 4]);
+    let submissions = withhold_submissions(&mut fixture);
+    for index in 0..4 {
+        let mut order = create_order(&format!("unfilled-{index}"), MILLION, Mode::Proven);
+        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("90").unwrap());
+        fixture.start_order(&order);
+    }
+    fixture.run_until(|_| !submissions.borrow().is_empty());
+
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    delay_stored_submissions(&mut fixture, &submissions, 1_000);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the dealer fails a second match of its first order")]
+fn refuse_one_match_of_each_order_whose_dealers_notes_never_existed() {
+    let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
+    spoil_quotes(&mut fixture, usize::MAX);
+
+    for index in 0..7 {
+        fixture.submit_order(&create_order(&index.to_string(), MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement(&index.to_string(), DEALERS[0]);
+        assert!(
+            index > 0 || fixture.count_refusals() == 1,
+            "the dealer fails a second match of its first order"
+        );
+        fixture.run_for(2_000);
+    }
+
+    let requests = (fixture.events.iter())
+        .filter(|event| event.member.as_str() == DEALERS[1] && matches!(event.kind, EventKind::Request(_)));
+    assert_eq!((fixture.count_refusals(), requests.count()), (3, 3));
 }

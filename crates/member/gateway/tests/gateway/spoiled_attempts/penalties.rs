@@ -22,7 +22,7 @@ fn check_best_quote_wins(fixture: &mut Fixture) {
     fixture.wait_for_settlement("last", DEALERS[1]);
 }
 
-fn withhold_submissions(fixture: &mut Fixture) -> Rc<RefCell<Vec<Envelope>>> {
+pub(super) fn withhold_submissions(fixture: &mut Fixture) -> Rc<RefCell<Vec<Envelope>>> {
     let (gateway, submissions) = (get_gateway(DEALERS[1]), Rc::new(RefCell::new(Vec::new())));
     let withheld_submissions = submissions.clone();
     fixture.simulation.set_message_filter(move |sender, envelope| {
