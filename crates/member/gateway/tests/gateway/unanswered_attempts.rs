@@ -11,7 +11,7 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::create_genesis_spec;
 
-use crate::{deadlines::create_long_order, fixture::*, venue_lists::set_venues};
+use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*, venue_lists::set_venues};
 
 /// Returns the venue to which the client's first attempt goes.
 fn find_first_venue(seed: u64) -> VenueId {
@@ -193,6 +193,25 @@ fn keep_the_cancellation_of_a_provisionally_failed_order_across_a_crash() {
         fixture.set_venues_paused(false);
 
         assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::NoTrade, 0));
+    }
+}
+
+#[test]
+fn revoke_an_unanswered_attempt_of_a_failed_order_from_a_checkpoint() {
+    for is_cancelled in [false, true] {
+        let mut fixture = fail_at_second_venue(4);
+        withhold_submissions(&mut fixture);
+        if is_cancelled {
+            fixture.cancel_order("a").unwrap();
+        }
+        write_checkpoint(&mut fixture);
+        let payment_count = count_payments(&fixture);
+
+        crash_and_restart_client(&mut fixture);
+        fixture.simulation.set_message_filter(|_, _| true);
+        fixture.run_for(1_000);
+
+        assert_eq!(count_payments(&fixture), payment_count + 1, "is_cancelled {is_cancelled}");
     }
 }
 
