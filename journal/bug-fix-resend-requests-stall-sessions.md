@@ -13,3 +13,4 @@
 **Test.** `count_resent_reports_as_unconfirmed_after_requests_from_newest_to_oldest` in `crates/member/fix/tests/fix` checks the count.
 The unit test `visit_a_logarithmic_number_of_reports_for_each_resend_request` bounds the work: a test build counts each report and
 sequence number that a request visits. A comparison of CPU times was rejected, since no test is timed.
+The count at first covered only the start of a resend. An independent model reviewer extended it to the whole request and to 65,536 reports, as the timed test had.

@@ -1,7 +1,7 @@
 # Fault tests that had been loosened
 
 **Found by** a model's audit of every changed test line between `5b38156` and `47127f6`. Another model, which wrote none of those changes, read each test
-below with its commit. The loosened checks of the oracle, the checker, clock steps, note collisions and withheld updates have their own entries.
+below with its commit. The loosened checks of the oracle, the checker, clock steps, note collisions, [missing notes](bug-unfunded-first-quotes-unpenalized.md) and withheld updates have their own entries.
 
 **Cause.** Each test was adapted to a change of the product, in that change's commit and without a second reader.
 
