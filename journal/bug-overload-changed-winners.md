@@ -15,5 +15,7 @@ It was tested on virtual time only, and a member that has seen no late answer ye
 but this. An acknowledgement of the request does not help, since a modified gateway can send it too. A rule that never closes without that response lets one dealer stop every order that names it. A rule that closes after any bounded wait
 gives the worse quote for a delay beyond the bound. The same holds for a dealer that uses the wait to quote late: only a budget can limit it.
 
+[Heartbeats](bug-worse-quotes-on-a-slow-machine.md) have since moved that bound to several auctions for a gateway that is running.
+
 **Tests.** `certify_no_auction_without_its_best_quote_while_two_gateways_have_backlogs` and `certify_every_order_while_one_gateway_has_a_backlog`.
 `keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension` is expected to fail.

@@ -16,8 +16,12 @@ refused whatever the prices, so an unfunded client learns nothing from it.
 
 **Cost.** Seven small messages for each such attempt, and one more auction if it is refused.
 
-**Open.** A late gateway still loses the repeat if its new quote beats the winner and its earlier one did not. The venue cannot tell it from a rival that is late on purpose.
+**Narrowed.** An order's first two short attempts are refused if they lack any dealer but the expired one. That costs a late rival's orders two more quote timeouts.
+
+**Open.** A gateway that is late in the third too still loses it, if its new quote beats the winner and its earlier one did not. The venue cannot tell it from a rival that is late on purpose, and
+waiting for that one lets every short-lived quote expire.
 A venue that is busy or has failed since the expiry is skipped, and another has no earlier quotes to compare.
 
 **Tests.** In `spoiled_attempts/best_quote.rs`: `keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one` and
-`sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes`. `keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry` is expected to fail.
+`sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes`. Also `keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry`.
+`keep_the_improved_quote_of_a_gateway_that_is_late_in_every_auction_after_an_expiry` is expected to fail.

@@ -16,6 +16,8 @@ Every dealer is still asked and awaited by each signer. All 60 orders trade.
 
 **Cost.** Such an order takes about five auctions with the default lifetime. A worse quote wins if the best dealer's gateway is over 3 s late in all of them, on a ledger that keeps up.
 
-**Open.** An order whose lifetime ends before a third auction expires. Until then two late dealers look like an overload, in which it must not trade at a worse price.
+**Open.** An order whose lifetime ends before a third auction expires, once the venue has seen both backlogs. Two late dealers then send exactly what two overloaded correct gateways would, so any rule that
+trades that order also trades it at a worse price in an overload. Since [short attempts close sooner](bug-short-lived-order-expired-with-a-dead-gateway.md), short-lived orders alone show no backlog, and trade.
 
-**Tests.** In `late_quotes.rs`: `trade_with_a_prompt_dealer_while_two_others_always_answer_late`. `trade_short_lived_orders_while_two_dealers_always_answer_late` is expected to fail.
+**Tests.** In `late_quotes.rs`: `trade_with_a_prompt_dealer_while_two_others_always_answer_late` and `trade_short_lived_orders_while_two_dealers_always_answer_late`.
+`trade_short_lived_orders_once_longer_ones_have_shown_two_backlogs` is expected to fail.

@@ -26,3 +26,32 @@ follows every earlier answer on that connection. A program with an open connecti
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_if_either_direction_between_its_program_and_gateway_takes_seconds` and `keep_the_best_quote_if_a_delay_starts_only_after_its_program_has_read_the_request`.
 Also `confirm_no_round_trip_by_a_resent_poll`, `count_a_key_as_reading_until_it_disconnects_or_exceeds_max_gap_ms` and the checker's `catch_a_prompt_better_quote_that_its_gateway_has_timed_out`.
+
+## Venues closed auctions without gateways that were only late
+
+**Found by** a model developer, who logged each path on which an auction lacks a dealer's answer. On 2 cores, with 20,000 orders in 5 s, dealers' gateways signed 1,315 timeouts, and venues refused 3,319 auctions as overloaded
+but closed 41 without a response. None of those became a worse trade in that run. All 41 had waited under 3 s. The other paths below were found by reading, and shown on virtual time.
+
+| Path | Now |
+| --- | --- |
+| The wait ended, also early for an attempt that had reached the venue late. Only two gateways' late answers at that very member prevented the close. | A heartbeat shows that the gateway is running. The auction is refused, unless the client's gateway lets it close. |
+| A gateway with a backlog counted as silent at a member that rarely asks it. | A heartbeat ends the silence. |
+| The client's gateway let auctions close once no match had been late for 30 s, which also holds if nothing matches. | Slow acknowledgements show an overload too. No dealer can delay them. |
+| Two collisions or expiries left a dealer out of an order, and late splits excluded it for 30 s and more. | Under overload only an order's sixth failure counts. A collision whose repeat was refused does not count. |
+| A dealer declined delayed attempts as too short, after that client's matches had expired. | It does not respond, so the attempt is repeated. |
+| Every delayed repeat looked short, so all seven members asked its dealers. | Only an attempt whose client has announced it does. |
+
+**Rejected, not built.**
+- Counting any response as a sign of life. A backup has asked that gateway nothing before, and its request waits behind the backlog.
+- Heartbeats only while there are requests. They would show a venue when other venues ask that dealer.
+- Never closing without a running gateway. One that sends only heartbeats would stop every order that names it.
+
+**Cost.** Each dealer's gateway sends seven empty messages a second to each venue, and an order with under two quote timeouts plus 13 s left sends seven more. A running gateway that never responds delays an order
+by two auctions of 4 s, or six with a long lifetime, until its budget of 60 s is used up. Under overload such orders expire, and a dishonest dealer can spoil six attempts before it is penalized.
+
+**Open.** A gateway that is paused for the whole wait [looks dead](bug-overload-changed-winners.md). A single gateway that stays late while the rest is healthy looks dishonest.
+By reading, repeats also count against `max_client_unfilled_requests`, which none of these runs reached.
+
+**Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension`, both `close_no_auction_without_a_running_gateway_*`, and for liveness
+`trade_at_any_lifetime_without_a_running_gateway_that_never_responds` and `stop_repeating_auctions_for_a_running_gateway_that_has_used_up_its_budget`. Also `leave_a_dealer_out_under_overload_only_after_six_refusals`,
+`count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided` and `repeat_a_delayed_attempt_that_is_too_short_for_the_dealer_of_an_excluded_client`.

@@ -40,6 +40,7 @@ pub enum Channel {
     DropCopyResponse = 28,
     BatchBody = 29,
     Register = 30,
+    Heartbeat = 31,
 }
 
 /// A type that travels on exactly one channel.

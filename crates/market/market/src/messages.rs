@@ -30,6 +30,8 @@ pub const NO_MATCH_MARGIN_MS: u64 = 200;
 pub const MAX_EXTENSION_MS: u64 = 3_000;
 /// Any extension but the first leaves this much of the order's lifetime for settlement.
 pub const SETTLEMENT_RESERVE_MS: u64 = 3_000;
+/// The time between two [`Heartbeat`]s.
+pub const HEARTBEAT_INTERVAL_MS: u64 = 1_000;
 /// How long a [`ToVenue::Revoking`] delays a match.
 pub const REVOCATION_WAIT_MS: u64 = 1_000;
 /// Bounds the orders, requests or responses of one message.
@@ -71,7 +73,17 @@ pub enum ToVenue {
     Repeating { order_digest: Digest, cause: RepeatCause },
 }
 
-/// How an order's earlier attempts have ended, if that changes when its auction closes without a response.
+/// From a gateway that hosts a dealer, to every decision node. No queue of requests delays it, so it tells a gateway
+/// that is late from one that is dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat;
+
+impl Message for Heartbeat {
+    const CHANNEL: Channel = Channel::Heartbeat;
+}
+
+/// Why an attempt may close without a response on other terms than usual. By default it closes only without a gateway
+/// that is dead, or has used up its budget of waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RepeatCause {
     /// The winning quote of the attempt `earlier_digest` has expired, so this one is too short for an extension. It is
@@ -80,6 +92,11 @@ pub enum RepeatCause {
     /// Several have waited for responses without an outcome. This one closes after the longest wait, however many
     /// gateways have a backlog.
     LateGateways,
+    /// The order lacks the time to be repeated. This one closes after the longest wait, unless two gateways have a backlog.
+    NearDeadline,
+    /// The winning quote of `dealer` has expired, so this one is too short for an extension. It is refused as busy if it
+    /// lacks the response of another dealer.
+    RecentExpiry { dealer: PublicKey },
 }
 
 impl Message for ToVenue {

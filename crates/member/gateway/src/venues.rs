@@ -11,6 +11,10 @@ use crate::rotation::VenueRotation;
 
 const FIRST_PROBE_DELAY_MS: u64 = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 16_000;
+/// Acknowledgements whose mean round trip exceeds the network's by this much show an overload. No dealer can delay them.
+const MAX_QUEUEING_DELAY_MS: u64 = 200;
+/// How long an overload is assumed after its latest sign. Credits hide it in between.
+pub(crate) const OVERLOAD_WINDOW_MS: u64 = 30_000;
 
 /// One member of one decision committee.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +71,9 @@ pub(crate) struct Venues {
     pub ledger_latency: LatencyEstimator,
     /// The median of the venues' lowest round trips. Neither load nor a minority of venues can raise it.
     round_trip_ms: u64,
+    /// From a round to its acknowledgement, at all venues.
+    acknowledgement_latency: LatencyEstimator,
+    overloaded_until_ms: u64,
 }
 
 impl Venues {
@@ -79,6 +86,8 @@ impl Venues {
             responses: RoundQueues::default(),
             ledger_latency: LatencyEstimator::default(),
             round_trip_ms: 0,
+            acknowledgement_latency: LatencyEstimator::default(),
+            overloaded_until_ms: 0,
         };
         venues.set_configuration(configuration, None);
         venues
@@ -176,6 +185,15 @@ impl Venues {
             round_trips_ms.sort_unstable();
             self.round_trip_ms = round_trips_ms[round_trips_ms.len() / 2];
         }
+        self.acknowledgement_latency.add_sample(latency_ms);
+        if self.acknowledgement_latency.get_mean_ms() >= self.round_trip_ms + MAX_QUEUEING_DELAY_MS {
+            self.overloaded_until_ms = now_ms + OVERLOAD_WINDOW_MS;
+        }
+    }
+
+    /// Returns whether rounds have recently waited in queues of this gateway or of the venues.
+    pub fn is_overloaded(&self, now_ms: u64) -> bool {
+        now_ms < self.overloaded_until_ms
     }
 
     pub fn get_round_trip_ms(&self) -> u64 {

@@ -21,7 +21,7 @@ use crate::{
     peer::{DealerMask, RejectReason},
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
     repeats::Repeats,
-    requests::{DealerRequests, is_awaiting_recovery},
+    requests::{DealerRequests, is_attempt_short, is_awaiting_recovery},
     store::Store,
 };
 
@@ -72,6 +72,9 @@ impl Auctioneer {
         tracked.no_match_ms =
             context.now_ms + context.committee.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100;
         tracked.is_overdue = is_overdue;
+        // An attempt that only an overload has made short must not multiply its requests.
+        tracked.wait.is_watched_from_start = is_attempt_short(context, tracked)
+            && self.repeats.find_cause(context, order_digest, tracked.get_order()).is_some();
         let byte_count = estimate_auction_bytes(tracked.get_byte_count(), dealer_count);
         self.book.charge_gateway(&order_digest, gateway, byte_count);
         self.book.set_state(&order_digest, AuctionState::Collecting, None);
@@ -371,6 +374,10 @@ impl Auctioneer {
         &mut self.funding
     }
 
+    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey) {
+        self.requests.record_heartbeat(now_ms, gateway);
+    }
+
     pub fn handle_connect(&mut self, context: &Context, peer: PublicKey) {
         self.requests.handle_connect(context, &self.book, peer);
     }
@@ -402,13 +409,15 @@ impl Auctioneer {
                     order_digest,
                     OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS },
                 );
-            } else if self.repeats.requires_longer_wait(
-                context,
-                store,
-                order_digest,
-                &tracked.entry.auction,
-                is_funded,
-            ) {
+            } else if self.requests.lacks_running_gateway(context, &self.repeats, tracked)
+                || self.repeats.requires_longer_wait(
+                    context,
+                    store,
+                    order_digest,
+                    &tracked.entry.auction,
+                    is_funded,
+                )
+            {
                 self.refuse_auction(context, order_digest, OrderRefusal::Busy { retry_after_ms: 0 });
             } else if !self.funding.start_check(tracked) {
                 self.book.set_state(&order_digest, AuctionState::Proposing, None);

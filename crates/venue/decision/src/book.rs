@@ -57,6 +57,10 @@ pub(crate) struct ResponseWait {
     pub deadline_ms: u64,
     /// Whether the deadline has passed without an extension, so that a response is late.
     pub has_ended: bool,
+    /// Whether it has ended early, because each awaited gateway was silent or had used up its budget.
+    pub was_denied_extension: bool,
+    /// Whether the other members ask from the start, since the attempt has no time for their quote timeout after this one.
+    pub is_watched_from_start: bool,
     /// The end of the other members' quote timeout for `watched_dealers`.
     pub peer_timeout_ms: u64,
 }

@@ -5,7 +5,7 @@
 //! pair of gateways. See `journal/late-quotes.md`.
 //!
 //! One gateway that is alive and late may be faulty, and must not stop an order. Two show an overload, which must not
-//! change an auction's winner.
+//! change an auction's winner. See `journal/bug-worse-quotes-on-a-slow-machine.md`.
 
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
@@ -17,6 +17,8 @@ pub(crate) const TRANSIT_MS: u64 = 100;
 pub(crate) const EXTENSION_STEP_MS: u64 = 250;
 /// A gateway that is overdue and sends nothing for this long is not waited for, until it responds or connects.
 const MAX_SILENCE_MS: u64 = vireo_market::messages::MAX_EXTENSION_MS;
+/// A gateway counts as running for this long after a heartbeat.
+const MAX_HEARTBEAT_AGE_MS: u64 = 5 * vireo_market::messages::HEARTBEAT_INTERVAL_MS / 2;
 /// An answer that arrives this long after the quote timeout shows a backlog for the next [`BACKLOG_WINDOW_MS`].
 const MIN_BACKLOG_MS: u64 = 500;
 const BACKLOG_WINDOW_MS: u64 = 5_000;
@@ -46,6 +48,8 @@ pub(crate) struct LateGateways {
     charged_until_ms: HashMap<GatewayPair, u64>,
     extension_budgets: Budgets<GatewayPair>,
     repeat_budgets: Budgets<PublicKey>,
+    /// The latest heartbeat of each gateway that has not disconnected since.
+    heartbeat_times_ms: HashMap<PublicKey, u64>,
     /// The latest outage of each gateway of the market.
     outages: HashMap<PublicKey, Outage>,
     /// By client gateway and dealer gateway, when an answer of the latter last showed a backlog.
@@ -55,6 +59,17 @@ pub(crate) struct LateGateways {
 impl LateGateways {
     pub fn record_response(&mut self, dealer_gateway: &PublicKey) {
         self.silent_since_ms.remove(dealer_gateway);
+    }
+
+    pub fn record_heartbeat(&mut self, now_ms: u64, dealer_gateway: PublicKey) {
+        self.record_response(&dealer_gateway);
+        self.heartbeat_times_ms.insert(dealer_gateway, now_ms);
+    }
+
+    pub fn is_running(&self, now_ms: u64, dealer_gateway: &PublicKey) -> bool {
+        self.heartbeat_times_ms
+            .get(dealer_gateway)
+            .is_some_and(|time_ms| now_ms < time_ms + MAX_HEARTBEAT_AGE_MS)
     }
 
     /// Returns whether a new auction will probably close without the gateway's response.
@@ -125,6 +140,7 @@ impl LateGateways {
 
     /// Each failed dial repeats the disconnect, and starts no new outage.
     pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
+        self.heartbeat_times_ms.remove(&gateway);
         if self.outages.get(&gateway).is_none_or(|outage| outage.has_reconnected) {
             self.outages.insert(gateway, Outage { start_ms: now_ms, has_reconnected: false });
         }

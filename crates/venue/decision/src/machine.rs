@@ -139,6 +139,9 @@ impl DecisionCore {
                     self.handle_peer_message(sender, message, envelope.payload.len());
                 }
             }
+            Channel::Heartbeat if context.committee.is_gateway(&peer) => {
+                self.auctioneer.record_heartbeat(context.now_ms, peer)
+            }
             Channel::BatchBody => {
                 let Context { now_ms, committee, delivery, effects, .. } = context;
                 delivery.handle_request(

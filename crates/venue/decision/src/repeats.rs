@@ -37,7 +37,8 @@ impl Repeats {
 
     /// Returns whether `auction` repeats one whose winning quote has expired, and must not close without a response.
     ///
-    /// It has no time for a late gateway, so its winner must be no worse than the earlier quote of each missing dealer.
+    /// It has no time for a late gateway, so the first repeats must lack no other dealer, and the winner of a later one must
+    /// be no worse than the earlier quote of each missing dealer.
     /// The expired quote does not count, or its dealer could stop the repeat by giving no answer.
     /// Without a match the result depends on no price, so that a client without the funds learns nothing from it.
     pub fn requires_longer_wait(
@@ -51,16 +52,19 @@ impl Repeats {
         if auction.is_complete() {
             return false;
         }
-        let Some(RepeatCause::ExpiredQuote { earlier_digest }) =
-            self.find_cause(context, order_digest, &auction.order)
-        else {
-            return false;
-        };
-        let client = auction.order.get_authorization().client;
         let is_missing = |dealer: &PublicKey| {
             auction.order.terms.dealers.contains(dealer)
                 && auction.responses.iter().all(|response| response.get_dealer() != dealer)
         };
+        let earlier_digest = match self.find_cause(context, order_digest, &auction.order) {
+            Some(RepeatCause::ExpiredQuote { earlier_digest }) => earlier_digest,
+            Some(RepeatCause::RecentExpiry { dealer }) => {
+                return !(is_funded && auction.has_winner())
+                    || auction.order.terms.dealers.iter().any(|other| *other != dealer && is_missing(other));
+            }
+            _ => return false,
+        };
+        let client = auction.order.get_authorization().client;
         let earlier_prices = (store.list_trades(earlier_digest).filter(|trade| trade.client == client))
             .flat_map(|trade| trade.quotes.iter().skip(1))
             .filter(|quote| is_missing(&quote.dealer))

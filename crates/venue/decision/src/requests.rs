@@ -52,6 +52,11 @@ fn compute_spare_ms(context: &Context, tracked: &TrackedAuction) -> u64 {
         .saturating_sub(context.estimate_ledger_time_ms() + SETTLEMENT_RESERVE_MS)
 }
 
+/// Returns whether the attempt lacks the time for a quote timeout of the signers after that of its coordinator.
+pub(crate) fn is_attempt_short(context: &Context, tracked: &TrackedAuction) -> bool {
+    compute_spare_ms(context, tracked) < context.committee.market.quote_timeout_ms + 2 * EXTENSION_STEP_MS
+}
+
 /// Returns whether this member must not close the auction, because a missing response may be due to the outage that
 /// restarted it. A member that has not restarted closes it as a backup. See `journal/gateway-restarts.md`.
 pub(crate) fn is_awaiting_recovery(context: &Context, tracked: &TrackedAuction) -> bool {
@@ -66,16 +71,16 @@ impl DealerRequests {
     /// Asks those of `dealers` that this member has neither asked nor a response of, and gives them the quote timeout.
     pub fn ask_dealers(&mut self, context: &Context, tracked: &mut TrackedAuction, dealers: DealerMask) {
         let timeout_ms = context.now_ms + context.committee.market.quote_timeout_ms;
-        let order = tracked.get_order().get_authorization();
-        // The signers' own quote timeout must not prolong a repeated auction that allows no extension.
-        let is_short = order.attempt > 0
-            && compute_spare_ms(context, tracked)
-                < context.committee.market.quote_timeout_ms + 2 * EXTENSION_STEP_MS;
         let (mut new_dealers, mut watched_dealers) = (0, 0);
         for (mask, pair) in list_awaited_pairs(context, tracked, dealers & !tracked.wait.asked_dealers) {
             new_dealers |= mask;
-            watched_dealers |=
-                if is_short || self.gateways.is_likely_down(context.now_ms, &pair) { mask } else { 0 };
+            watched_dealers |= if tracked.wait.is_watched_from_start
+                || self.gateways.is_likely_down(context.now_ms, &pair)
+            {
+                mask
+            } else {
+                0
+            };
         }
         if new_dealers != 0 {
             let wait = &mut tracked.wait;
@@ -105,7 +110,8 @@ impl DealerRequests {
                 step_ms > 0 && self.gateways.grant_extension(now_ms, pair, now_ms - wait.timeout_ms);
         }
         self.request_watch(context, tracked, watched_dealers);
-        tracked.wait.has_ended = !is_granted;
+        (tracked.wait.has_ended, tracked.wait.was_denied_extension) =
+            (!is_granted, !is_granted && step_ms > 0);
         if is_granted {
             tracked.wait.deadline_ms = now_ms + step_ms;
             self.queue_requests(context, tracked, repeated_dealers);
@@ -124,6 +130,23 @@ impl DealerRequests {
 
     pub fn record_response(&mut self, gateway: &PublicKey) {
         self.gateways.record_response(gateway);
+    }
+
+    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey) {
+        self.gateways.record_heartbeat(now_ms, gateway);
+    }
+
+    /// Returns whether the auction lacks the response of a gateway that is only late, and its client can repeat it.
+    pub fn lacks_running_gateway(
+        &self,
+        context: &Context,
+        repeats: &Repeats,
+        tracked: &TrackedAuction,
+    ) -> bool {
+        !tracked.wait.was_denied_extension
+            && list_awaited_pairs(context, tracked, DealerMask::MAX)
+                .any(|(_, pair)| self.gateways.is_running(context.now_ms, &pair.dealer_gateway))
+            && repeats.find_cause(context, tracked.entry.order_digest, tracked.get_order()).is_none()
     }
 
     /// Returns whether the gateway of a dealer without a response may only be restarting.

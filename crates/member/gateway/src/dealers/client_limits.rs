@@ -63,8 +63,12 @@ impl ClientLimits {
     pub fn is_admitted(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
         self.unfilled_requests.has_token(context.now_ms, &pair, get_unfilled_budget(context, pair.0))
             && !self.refusals.is_excluded(context.now_ms, &pair)
-            && !(has_short_lifetime(context, expiry_ms)
-                && self.expired_matches.is_excluded(context.now_ms, &pair))
+            && !self.is_too_short(context, pair, expiry_ms)
+    }
+
+    /// Returns whether the client's matches have expired, and the attempt with `expiry_ms` could expire too.
+    pub fn is_too_short(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
+        has_short_lifetime(context, expiry_ms) && self.expired_matches.is_excluded(context.now_ms, &pair)
     }
 
     /// A request counts from its arrival, so that the budget does not show whether or when the dealer declined it.

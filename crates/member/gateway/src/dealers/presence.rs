@@ -1,7 +1,12 @@
-//! Decides whether any program can answer for a dealer, so that auctions do not wait for one that cannot.
+//! Decides whether any program can answer for a dealer, so that auctions do not wait for one that cannot, and tells the
+//! venues that this gateway is running.
 
 use smallvec::SmallVec;
 use vireo_crypto::PublicKey;
+use vireo_market::{
+    MemberRole,
+    messages::{HEARTBEAT_INTERVAL_MS, Heartbeat},
+};
 
 use super::Dealers;
 use crate::{accounts::AccountIndex, context::Context, event_buffer::MAX_POLL_WAIT_MS, front_end::Sessions};
@@ -47,6 +52,25 @@ impl Presence {
 }
 
 impl Dealers {
+    /// The times depend on no request, so they show nothing about other venues' auctions.
+    pub fn send_heartbeats(&mut self, context: &mut Context) {
+        if context.now_ms < self.answer_timers.next_heartbeat_ms {
+            return;
+        }
+        self.answer_timers.next_heartbeat_ms = (context.now_ms + 1).next_multiple_of(HEARTBEAT_INTERVAL_MS);
+        let Context { accounts, market, configuration, effects, .. } = context;
+        let mut members =
+            accounts.iter().filter_map(|account| market.get_member_by_account(&account.keys.get_account()));
+        if members.any(|member| member.role == MemberRole::Dealer) {
+            let venues = configuration
+                .venues
+                .iter()
+                .zip(0..)
+                .filter(|(_, venue)| configuration.is_venue_active(*venue));
+            effects.outbox.broadcast(venues.flat_map(|(committee, _)| committee.decision_nodes), &Heartbeat);
+        }
+    }
+
     /// Returns the API keys through which an answer of `dealer` may be on its way.
     ///
     /// A front end stays connected when it stops polling, so its key counts only for a short gap.

@@ -143,6 +143,14 @@ impl Dealers {
                 if request.terms.compute_digest() != authorization.terms_digest {
                     return;
                 }
+                // An overload may have made the attempt short. Without a response it is repeated, if its order has the time.
+                if self.client_limits.is_too_short(
+                    context,
+                    (dealer, authorization.client),
+                    authorization.expiry_ms,
+                ) {
+                    return;
+                }
                 if authorization.venues.len() == 1 {
                     return send_decline(context, sender, venue, digest, dealer);
                 }

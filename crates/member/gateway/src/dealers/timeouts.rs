@@ -28,6 +28,7 @@ pub(super) struct AnswerTimers {
     overdue_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
     /// Each dealer's requests that have no timer yet, as (event index, order digest), oldest first.
     undelivered_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
+    pub next_heartbeat_ms: u64,
 }
 
 impl AnswerTimers {
@@ -36,7 +37,8 @@ impl AnswerTimers {
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.timers.front().into_iter().chain(self.deferred_timers.first()).map(|(due_ms, ..)| *due_ms).min()
+        let timers = self.timers.front().into_iter().chain(self.deferred_timers.first());
+        timers.map(|(due_ms, ..)| *due_ms).chain([self.next_heartbeat_ms]).min()
     }
 }
 

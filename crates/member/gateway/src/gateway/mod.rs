@@ -383,6 +383,7 @@ impl GatewayCore {
         }
         dealers.share_overdue_notes(context);
         dealers.send_timeouts(context);
+        dealers.send_heartbeats(context);
         dealers.spawn_signing_jobs(context);
         dealers.reply_to_callers(context);
         watcher.advance(context);

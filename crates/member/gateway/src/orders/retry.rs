@@ -20,6 +20,8 @@ use crate::{
 /// Replaces [`MIN_SPOILED_ATTEMPTS`] while the order has the time: for expiries, and for the refusals of a dealer that
 /// has traded through this gateway since it started.
 const MAX_SPOILED_ATTEMPTS: u64 = 6;
+/// How many short attempts of one order must have the response of every dealer but the one whose quote has expired.
+const MAX_COMPLETE_SHORT_ATTEMPTS: u32 = 2;
 /// How far a correct dealer's gateway can trail the ledger when it selects notes.
 const MAX_DEALER_LAG_MS: u64 = 5_000;
 const MAX_INVALID_OUTCOMES: u32 = 3;
@@ -33,6 +35,7 @@ const BACKOFF_STEP_MS: u64 = 100;
 const MAX_BACKOFF_MS: u64 = 2_000;
 
 /// An attempt whose winning quote has expired.
+#[derive(Clone)]
 pub(super) struct ExpiredMatch {
     pub dealer: PublicKey,
     /// The latest attempt that was long enough to wait for every dealer.
@@ -62,7 +65,9 @@ pub(super) struct RetryHistory {
     spoiled_ms: u64,
     /// The latest attempt, if its winning quote expired. If the next one asks that dealer, it is too short for a
     /// venue to extend its auction, so that no rival can make that quote expire by responding late.
-    pub expired_match: Option<ExpiredMatch>,
+    expired_match: Option<ExpiredMatch>,
+    /// The attempts with [`RepeatCause::RecentExpiry`].
+    complete_short_count: u32,
     /// The attempts that have outlasted the quote timeout without an auction's result, since a venue was last full.
     undecided_count: u64,
     /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
@@ -103,35 +108,67 @@ impl RetryHistory {
         self.spoiled_ms = now_ms;
     }
 
+    /// Counts an attempt that has outlasted the quote timeout without a result.
+    ///
+    /// If it repeats a refused quote, that refusal no longer counts: the dealer's next quote gets no exclusive notes.
+    fn record_undecided_attempt(&mut self, attempt: &Attempt) {
+        self.undecided_count += 1;
+        let number = attempt.order.get_authorization().attempt;
+        if self.repeated_quote.take_if(|(_, repeat_number)| *repeat_number == number).is_some() {
+            self.refused_dealers.pop();
+            self.spoiling_dealers.pop();
+        }
+    }
+
     fn count_spoiled_attempts(&self, dealer: &PublicKey) -> u64 {
         self.spoiling_dealers.iter().filter(|other| *other == dealer).count() as u64
     }
 
-    /// Returns what the venues of the next attempt are told. `expired_match` is the one that shortens it.
+    /// Returns what the venues of the next attempt at `dealers` are told, and the expired match that shortens it.
     ///
-    /// Two gateways that stay late look like an overload, and must not stop an order. So it is repeated for them only
-    /// while it has the time, or while the ledger is overloaded too.
+    /// A gateway that stays late looks like an overloaded one, and must not stop an order. So the order is repeated for
+    /// it only while it has the time, or while this gateway sees an overload that no dealer can cause.
     pub fn select_repeat_cause(
-        &self,
+        &mut self,
         context: &Context,
         stored: &StoredOrder,
-        expired_match: Option<&ExpiredMatch>,
-        is_ledger_overloaded: bool,
-    ) -> Option<RepeatCause> {
-        if let Some(expired) = expired_match {
-            return Some(RepeatCause::ExpiredQuote { earlier_digest: expired.order_digest });
-        }
-        let max_count =
-            if is_deadline_near(context, stored, 0) { MIN_SPOILED_ATTEMPTS } else { MAX_SPOILED_ATTEMPTS };
-        (self.undecided_count >= max_count && !is_ledger_overloaded).then_some(RepeatCause::LateGateways)
+        dealers: &[PublicKey],
+        is_overloaded: bool,
+    ) -> (Option<RepeatCause>, Option<ExpiredMatch>) {
+        let is_near = is_deadline_near(context, stored, 0);
+        let expired_match = self.expired_match.take().filter(|expired| dealers.contains(&expired.dealer));
+        let max_count = if is_near { MIN_SPOILED_ATTEMPTS } else { MAX_SPOILED_ATTEMPTS };
+        let cause = match &expired_match {
+            Some(expired)
+                if self.complete_short_count < MAX_COMPLETE_SHORT_ATTEMPTS && (is_overloaded || !is_near) =>
+            {
+                self.complete_short_count += 1;
+                self.expired_match = Some(expired.clone());
+                RepeatCause::RecentExpiry { dealer: expired.dealer }
+            }
+            _ if is_overloaded => return (None, None),
+            Some(expired) => RepeatCause::ExpiredQuote { earlier_digest: expired.order_digest },
+            None if self.undecided_count >= max_count => RepeatCause::LateGateways,
+            None if is_near
+                || (self.undecided_count >= MIN_SPOILED_ATTEMPTS
+                    && is_deadline_near(context, stored, MIN_SPOILED_ATTEMPTS)) =>
+            {
+                RepeatCause::NearDeadline
+            }
+            None => return (None, None),
+        };
+        (Some(cause), expired_match)
     }
 
     /// Returns the accounts of the dealers that the next attempt asks. It asks excluded ones only if no other remains.
+    ///
+    /// An overload delays a correct dealer's splits and quotes, so only [`MAX_SPOILED_ATTEMPTS`] applies then.
     pub fn list_dealers(
         &self,
         context: &Context,
         refusals: &RefusalHistory<PublicKey>,
         stored: &StoredOrder,
+        is_overloaded: bool,
     ) -> Vec<PublicKey> {
         let open_dealers = list_open_dealers(&context.market, &stored.client, &stored.order);
         if self.deferred_failure.is_some() {
@@ -140,9 +177,11 @@ impl RetryHistory {
         let has_attempts_left = |account: &PublicKey| {
             let refusal_count = self.refused_dealers.iter().filter(|dealer| *dealer == account).count();
             self.count_spoiled_attempts(account) < MAX_SPOILED_ATTEMPTS
-                && (refusals.has_traded(account) || (refusal_count as u64) < MIN_SPOILED_ATTEMPTS)
+                && (is_overloaded
+                    || refusals.has_traded(account)
+                    || (refusal_count as u64) < MIN_SPOILED_ATTEMPTS)
         };
-        let is_deadline_near = is_deadline_near(context, stored, 1);
+        let is_deadline_near = !is_overloaded && is_deadline_near(context, stored, 1);
         let is_excluded = |account: &PublicKey| {
             refusals.is_excluded(context.now_ms, account)
                 || (is_deadline_near && self.count_spoiled_attempts(account) >= MIN_SPOILED_ATTEMPTS)
@@ -166,6 +205,11 @@ fn log_exclusion(dealer: PublicKey, exclusion_ms: Option<u64>) {
 }
 
 impl Orders {
+    /// Returns whether the ledger, the venues or this gateway are overloaded, so that a correct dealer may be late.
+    pub(super) fn is_overloaded(&self, context: &Context) -> bool {
+        self.admission.is_ledger_overloaded(context.now_ms) || context.venues.is_overloaded(context.now_ms)
+    }
+
     pub fn penalize_unfunded_dealers(&mut self, context: &mut Context) {
         for dealer in context.ledger.take_unfunded_dealers() {
             log_exclusion(dealer, self.dealer_refusals.record_refusal(context.now_ms, dealer));
@@ -181,7 +225,7 @@ impl Orders {
         refusal: Refusal,
         height: u64,
     ) {
-        let nullifier = trade.nullifier;
+        let (nullifier, is_overloaded) = (trade.nullifier, self.is_overloaded(context));
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
         if refusal == Refusal::DuplicateNullifier {
             // The trade that consumed the nullifier precedes this event, and would have ended an open order.
@@ -194,9 +238,14 @@ impl Orders {
         // Another client's trade can spend the notes of a first quote, but not the exclusive notes of a repeated one.
         if refusal == Refusal::DealerInputSpent {
             let &TradeReference { client, dealer, trade_digest, .. } = trade;
-            if order.history.repeated_quote.replace((dealer, attempt + 1)) == Some((dealer, attempt)) {
+            let is_repeated =
+                order.history.repeated_quote.replace((dealer, attempt + 1)) == Some((dealer, attempt));
+            // Under overload, a correct dealer's gateway can trail the ledger, or its split can come too late.
+            let is_counted =
+                !is_overloaded || order.history.count_spoiled_attempts(&dealer) + 1 >= MAX_SPOILED_ATTEMPTS;
+            if is_counted && is_repeated {
                 log_exclusion(dealer, self.dealer_refusals.record_repeated_refusal(context.now_ms, dealer));
-            } else {
+            } else if is_counted {
                 let max_age_ms = context.now_ms - current.sent_ms + MAX_DEALER_LAG_MS;
                 let query = CollisionQuery { client, height, trade_digest, max_age_ms };
                 context.ledger.query_collision(dealer, query, &mut context.effects.outbox);
@@ -216,7 +265,10 @@ impl Orders {
     fn retry_with_remaining_dealers(&mut self, context: &mut Context, nullifier: Nullifier) {
         let order = &self.orders[&nullifier];
         if order.history.deferred_failure.is_some()
-            || order.history.list_dealers(context, &self.dealer_refusals, &order.stored).is_empty()
+            || order
+                .history
+                .list_dealers(context, &self.dealer_refusals, &order.stored, self.is_overloaded(context))
+                .is_empty()
         {
             self.fail_or_retry_with_all_dealers(context, nullifier, order.history.select_failure(false));
         } else {
@@ -289,8 +341,11 @@ impl Orders {
             }
             AttemptOutcome::Busy(coordinator) => {
                 // A full venue refuses an order before its auction.
-                let has_waited = context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms;
-                history.undecided_count = if has_waited { history.undecided_count + 1 } else { 0 };
+                if context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms {
+                    history.record_undecided_attempt(attempt);
+                } else {
+                    history.undecided_count = 0;
+                }
                 history.busy_count += 1;
                 if history.busy_count >= MAX_BUSY_OUTCOMES {
                     context
@@ -311,7 +366,7 @@ impl Orders {
                 history.record_spoiled_attempt(context.now_ms, attempt, dealer, true);
                 return self.retry_with_remaining_dealers(context, nullifier);
             }
-            AttemptOutcome::Unresponsive => history.undecided_count += 1,
+            AttemptOutcome::Unresponsive => history.record_undecided_attempt(attempt),
         }
         self.schedule_retry(context, nullifier, 0);
     }

@@ -59,7 +59,8 @@ pub(super) struct Signing {
 impl Orders {
     /// Starts an attempt that spends `inputs`. It is sent once it is signed and its lease is synced.
     pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
-        let ledger_time_ms = context.estimate_ledger_time_ms();
+        let (ledger_time_ms, is_overloaded) =
+            (context.estimate_ledger_time_ms(), self.is_overloaded(context));
         let Some(open) = self.orders.get_mut(&nullifier) else { return };
         let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
             return self.fail_order(context, nullifier, Failure::Expired);
@@ -67,20 +68,13 @@ impl Orders {
         if !context.replicas.failures.is_exclusive(context.now_ms) {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
         }
-        let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored);
+        let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored, is_overloaded);
         // The dealers with attempts left may have been suspended since the previous attempt.
         if dealers.is_empty() {
             return self.fail_or_retry_with_all_dealers(context, nullifier, Failure::NoTrade);
         }
-        let expired_match =
-            open.history.expired_match.take().filter(|expired| dealers.contains(&expired.dealer));
-        let is_ledger_overloaded = self.admission.is_ledger_overloaded(context.now_ms);
-        let repeat_cause = open.history.select_repeat_cause(
-            context,
-            &open.stored,
-            expired_match.as_ref(),
-            is_ledger_overloaded,
-        );
+        let (repeat_cause, expired_match) =
+            open.history.select_repeat_cause(context, &open.stored, &dealers, is_overloaded);
         if expired_match.is_some() {
             expiry_ms =
                 expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);

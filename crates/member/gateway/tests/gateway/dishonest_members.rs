@@ -253,7 +253,8 @@ fn report_a_signed_quote_that_never_reached_the_venue_as_late() {
     let mut fixture = Fixture::with_instruction_nodes(11).fund_members();
     let gateway = get_gateway(DEALERS[1]);
     fixture.simulation.set_message_filter(move |sender, envelope| {
-        *sender != gateway || envelope.channel != vireo_protocol::wire::Channel::ToVenue
+        use vireo_protocol::wire::Channel;
+        *sender != gateway || !matches!(envelope.channel, Channel::ToVenue | Channel::Heartbeat)
     });
 
     check_winner(&mut fixture, "a", MILLION, DEALERS[0]);

@@ -26,7 +26,7 @@ fn measure_trade_ms(fixture: &mut Fixture, order_id: &str, expected_dealer: &str
 /// Each message with its sender.
 type HeldMessages = Rc<RefCell<Vec<(PublicKey, Envelope)>>>;
 
-fn hold_messages(
+pub fn hold_messages(
     fixture: &mut Fixture,
     is_delayed: impl Fn(&PublicKey, &Envelope) -> bool + 'static,
 ) -> HeldMessages {
@@ -40,7 +40,7 @@ fn hold_messages(
     messages
 }
 
-fn release_messages(fixture: &mut Fixture, messages: &HeldMessages) {
+pub fn release_messages(fixture: &mut Fixture, messages: &HeldMessages) {
     fixture.simulation.set_message_filter(|_, _| true);
     messages
         .take()
@@ -187,7 +187,7 @@ fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry()
 }
 
 /// Returns the network once the best dealer has won every order, while its rival's responses were up to 5 s late.
-fn trade_with_late_rival(note_count: usize) -> Fixture {
+fn trade_with_late_rival(note_count: usize, has_heartbeats: bool) -> Fixture {
     const ORDER_INTERVAL_MS: u64 = 250;
     const DURATION_MS: u64 = 20_000;
     let mut fixture = Fixture::new(8);
@@ -205,7 +205,7 @@ fn trade_with_late_rival(note_count: usize) -> Fixture {
         fixture.simulation.set_message_filter(move |sender, envelope| {
             let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
             delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
-            !is_delayed
+            !is_delayed && (has_heartbeats || envelope.channel != Channel::Heartbeat)
         });
         fixture.run_for(50);
         fixture.simulation.set_message_filter(|_, _| true);
@@ -223,7 +223,7 @@ fn trade_with_late_rival(note_count: usize) -> Fixture {
 
 #[test]
 fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
-    let fixture = trade_with_late_rival(6);
+    let fixture = trade_with_late_rival(6, false);
 
     let is_repeated = |event: &Event| {
         matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
@@ -232,8 +232,23 @@ fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
 }
 
 #[test]
+fn refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival() {
+    let fixture = trade_with_late_rival(6, true);
+
+    let refusals =
+        Vec::from_iter(fixture.committee.list_events().into_iter().filter_map(|event| match event {
+            Event::InstructionRefused { reference, attempt, refusal: Refusal::DealerInputSpent, .. } => {
+                Some((reference.nullifier, attempt))
+            }
+            _ => None,
+        }));
+    assert!(!refusals.is_empty());
+    assert!(refusals.iter().all(|(nullifier, attempt)| !refusals.contains(&(*nullifier, attempt + 1))));
+}
+
+#[test]
 fn lease_no_note_of_an_extended_auction_while_others_are_free() {
-    let fixture = trade_with_late_rival(1_000);
+    let fixture = trade_with_late_rival(1_000, true);
 
     let is_collision =
         |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
@@ -340,7 +355,8 @@ fn add_no_halt_to_the_quote_for_an_order_without_a_near_wall_time_bound() {
     assert!(lifetime_ms < 13_000, "lifetime_ms {lifetime_ms}");
 }
 
-fn check_orders_trade_with_two_late_dealers(lifetime_ms: Option<u64>) {
+/// The orders take `lifetimes_ms` in turn.
+fn check_orders_trade_with_two_late_dealers(lifetimes_ms: &[Option<u64>]) {
     const DELAY_MS: u64 = 4_500;
     const ORDER_COUNT: u64 = 60;
     let mut fixture = Fixture::new(10);
@@ -353,6 +369,7 @@ fn check_orders_trade_with_two_late_dealers(lifetime_ms: Option<u64>) {
         if elapsed_ms % 500 == 0 && elapsed_ms / 500 < ORDER_COUNT {
             let mut order = create_order(&(elapsed_ms / 500).to_string(), MILLION / 10, Mode::Proven);
             order.dealers.push(parse_member("dealer-2"));
+            let lifetime_ms = lifetimes_ms[(elapsed_ms / 500) as usize % lifetimes_ms.len()];
             fixture.start_order(&NewOrder { lifetime_ms, ..order });
         }
         let messages = Rc::new(RefCell::new(Vec::new()));
@@ -386,11 +403,131 @@ fn check_orders_trade_with_two_late_dealers(lifetime_ms: Option<u64>) {
 
 #[test]
 fn trade_with_a_prompt_dealer_while_two_others_always_answer_late() {
-    check_orders_trade_with_two_late_dealers(None);
+    check_orders_trade_with_two_late_dealers(&[None]);
+}
+
+#[test]
+fn trade_short_lived_orders_while_two_dealers_always_answer_late() {
+    check_orders_trade_with_two_late_dealers(&[Some(4_000)]);
 }
 
 #[test]
 #[should_panic(expected = "the late dealers have stopped orders")]
-fn trade_short_lived_orders_while_two_dealers_always_answer_late() {
-    check_orders_trade_with_two_late_dealers(Some(4_000));
+fn trade_short_lived_orders_once_longer_ones_have_shown_two_backlogs() {
+    check_orders_trade_with_two_late_dealers(&[None, Some(4_000)]);
+}
+
+/// Holds the orders and responses of the gateway of `member`, but not its heartbeats.
+pub fn hold_venue_messages(fixture: &mut Fixture, member: &str) -> HeldMessages {
+    let gateway = get_gateway(member);
+    hold_messages(fixture, move |sender, envelope| *sender == gateway && envelope.channel == Channel::ToVenue)
+}
+
+#[test]
+fn keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension() {
+    for (lifetime_ms, delay_ms) in [(None, 10_000), (Some(MAX_LIFETIME_MS), 24_000)] {
+        let mut fixture = Fixture::new_funded(1);
+        let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+        fixture.start_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) });
+        fixture.run_for(delay_ms);
+
+        release_messages(&mut fixture, &messages);
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
+
+#[test]
+fn trade_at_any_lifetime_without_a_running_gateway_that_never_responds() {
+    for lifetime_ms in [Some(3_000), Some(7_000), Some(16_000), None, Some(MAX_LIFETIME_MS)] {
+        let mut fixture = Fixture::new_funded(1);
+        hold_venue_messages(&mut fixture, DEALERS[1]);
+
+        fixture.start_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) });
+
+        fixture.wait_for_settlement("a", DEALERS[0]);
+    }
+}
+
+#[test]
+fn stop_repeating_auctions_for_a_running_gateway_that_has_used_up_its_budget() {
+    let mut fixture = Fixture::new(1);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 100]);
+    fixture.deposit_notes(DEALERS[0], BOND_ID, &[MILLION; 100]);
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    hold_venue_messages(&mut fixture, DEALERS[1]);
+    for index in 0..100 {
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+        fixture.run_for(1_000);
+    }
+
+    let latency_ms = measure_trade_ms(&mut fixture, "last", DEALERS[0]);
+
+    assert!(latency_ms < 4_500, "latency_ms {latency_ms}");
+}
+
+#[test]
+fn trade_a_short_lived_order_despite_a_slow_link_and_a_dead_gateway() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+
+    let messages = hold_venue_messages(&mut fixture, CLIENT);
+    fixture.start_order(&NewOrder { lifetime_ms: Some(3_000), ..create_order("a", MILLION, Mode::Proven) });
+    fixture.run_for(1_000);
+
+    release_messages(&mut fixture, &messages);
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
+/// Returns a network whose ledger has just kept the client's matches waiting.
+pub fn create_overloaded_fixture() -> Fixture {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 20]);
+    fixture.deposit_notes(DEALERS[0], BOND_ID, &[MILLION; 100]);
+    fixture.committee.set_halted(true);
+    for index in 0..20 {
+        let order = create_order(&index.to_string(), MILLION / 10, Mode::Proven);
+        fixture.start_order(&NewOrder { dealers: vec![parse_member(DEALERS[0])], ..order });
+    }
+    fixture.run_for(1_500);
+    fixture.committee.set_halted(false);
+    fixture.run_until(|fixture| fixture.count_trades() == 20);
+    fixture.run_for(1_000);
+    fixture
+}
+
+#[test]
+fn close_no_auction_without_a_running_gateway_after_matches_were_late() {
+    for lifetime_ms in [4_000, 14_000, 22_000] {
+        let mut fixture = create_overloaded_fixture();
+        hold_venue_messages(&mut fixture, DEALERS[1]);
+
+        let order = create_order("a", MILLION, Mode::Proven);
+        fixture.start_order(&NewOrder { lifetime_ms: Some(lifetime_ms), ..order });
+
+        assert_eq!(fixture.wait_for_failure("a"), Failure::Expired);
+    }
+}
+
+#[test]
+fn close_no_auction_without_a_running_gateway_while_the_venues_are_slow() {
+    let (mut fixture, mut responses) = (Fixture::new_funded(1), Vec::new());
+    let (client, dealer) = (get_gateway(CLIENT), get_gateway(DEALERS[1]));
+    measure_trade_ms(&mut fixture, "a", DEALERS[1]);
+    let order = create_order("b", MILLION, Mode::Proven);
+    fixture.start_order(&NewOrder { lifetime_ms: Some(MAX_LIFETIME_MS), ..order });
+    for _ in 0..100 {
+        let messages = hold_messages(&mut fixture, move |sender, envelope| {
+            (*sender == dealer && envelope.channel == Channel::ToVenue)
+                || (envelope.peer == client && envelope.channel == Channel::ToMember)
+        });
+        fixture.run_for(450);
+        responses.extend(messages.borrow_mut().extract_if(.., |(sender, _)| *sender == dealer));
+        release_messages(&mut fixture, &messages);
+    }
+
+    release_messages(&mut fixture, &Rc::new(RefCell::new(responses)));
+
+    fixture.wait_for_settlement("b", DEALERS[1]);
 }

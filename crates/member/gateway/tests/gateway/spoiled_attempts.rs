@@ -17,7 +17,11 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::BOND_ID;
 
-use crate::{changes::change_market, fixture::*};
+use crate::{
+    changes::change_market,
+    fixture::*,
+    late_quotes::{create_overloaded_fixture, hold_venue_messages},
+};
 
 /// Returns a fixture whose best dealer has traded once, and spends a missing note in its next `invalid_quote_count` quotes.
 fn create_fixture(invalid_quote_count: usize) -> Fixture {
@@ -93,6 +97,42 @@ fn ask_a_twice_refused_dealer_again_only_if_the_lifetime_covers_another_refusal(
         fixture.wait_for_settlement("b", expected_dealer);
         assert_eq!(fixture.count_refusals(), expected_refusal_count, "lifetime_ms {lifetime_ms:?}");
     }
+}
+
+#[test]
+fn leave_a_dealer_out_under_overload_only_after_six_refusals() {
+    for (invalid_quote_count, expected_dealer, expected_refusal_count) in
+        [(5, DEALERS[1], 5), (9, DEALERS[0], 6)]
+    {
+        let mut fixture = create_overloaded_fixture();
+        let earlier_count = fixture.count_refusals();
+        spoil_quotes(&mut fixture, invalid_quote_count);
+
+        fixture
+            .start_order(&NewOrder { lifetime_ms: Some(20_000), ..create_order("a", MILLION, Mode::Proven) });
+
+        fixture.wait_for_settlement("a", expected_dealer);
+        assert_eq!(fixture.count_refusals() - earlier_count, expected_refusal_count);
+    }
+}
+
+#[test]
+fn count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided() {
+    let mut fixture = Fixture::new_funded(13);
+    spoil_quotes(&mut fixture, 1);
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_until(|fixture| fixture.count_refusals() == 1);
+    hold_venue_messages(&mut fixture, DEALERS[0]);
+    fixture.run_for(3_500);
+
+    spoil_quotes(&mut fixture, usize::MAX);
+    fixture.simulation.pause_node(get_gateway(DEALERS[0]));
+    fixture.run_for(1_000);
+    fixture.simulation.resume_node(get_gateway(DEALERS[0]));
+    fixture.run_until(|fixture| fixture.count_refusals() == 2);
+    spoil_quotes(&mut fixture, 0);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{GatewayRequest, GatewayResponse};
 use vireo_issuer::api::{IssuerRequest, IssuerResponse};
-use vireo_market::messages::{CertificateRequest, ToMember, ToVenue};
+use vireo_market::messages::{CertificateRequest, Heartbeat, ToMember, ToVenue};
 use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse},
     wire::{Envelope, Message},
@@ -71,6 +71,7 @@ impl View {
             Self::add_fields::<CertifiedBatch>,
             Self::add_fields::<BodyMessage>,
             Self::add_fields::<CertificateRequest>,
+            Self::add_fields::<Heartbeat>,
             Self::add_fields::<vireo_instruction::messages::PeerMessage>,
             Self::add_fields::<GatewayRequest>,
             Self::add_fields::<GatewayResponse>,

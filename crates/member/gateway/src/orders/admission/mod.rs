@@ -18,6 +18,7 @@ use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode},
     shares::Shares,
+    venues::OVERLOAD_WINDOW_MS,
 };
 
 /// The bound on one account's orders that have neither a trade nor a final failure.
@@ -40,8 +41,6 @@ const MIN_EXCESS_MATCHES: usize = 8;
 const MAX_LATE_NOTE_WAITERS: usize = 256;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
-/// How long after its matches were last late the ledger counts as overloaded. Credits hide an overload in between.
-const LEDGER_OVERLOAD_WINDOW_MS: u64 = 30_000;
 /// Credits also return with time alone.
 const CREDIT_POLL_INTERVAL_MS: u64 = 20;
 
@@ -167,7 +166,7 @@ impl Admission {
             self.backlogs.values().map(|backlog| backlog.count_excess_matches(now_ms, self.period_ms));
         let are_matches_late = excess_counts.sum::<usize>() >= MIN_EXCESS_MATCHES;
         if are_matches_late {
-            self.ledger_overloaded_until_ms = now_ms + LEDGER_OVERLOAD_WINDOW_MS;
+            self.ledger_overloaded_until_ms = now_ms + OVERLOAD_WINDOW_MS;
         }
         if are_matches_late || (self.is_stalled(now_ms) && self.height > 0 && !self.queue.is_empty()) {
             self.require_credits(now_ms);

@@ -1,6 +1,6 @@
 //! No rival, leader or second path makes a worse quote win.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
@@ -8,7 +8,10 @@ use vireo_market::messages::ToVenue;
 use vireo_protocol::{Mode, Side, wire::Channel};
 use vireo_prover::testing::FX_ID;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    late_quotes::{hold_venue_messages, release_messages},
+};
 
 fn wait_for_winner(fixture: &mut Fixture, order_id: &str) -> Option<String> {
     match fixture.wait_for_state(order_id, OrderStatus::is_final) {
@@ -279,11 +282,31 @@ fn trade_in_the_repeated_auction_if_the_dealer_of_the_expired_quote_is_silent() 
 }
 
 #[test]
-#[should_panic(expected = "the best quote did not trade")]
 fn keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
 
     repeat_auction_with_late_gateway(&mut fixture, ["99", "98"]);
+
+    check_best_dealer_wins(&mut fixture, "a");
+}
+
+#[test]
+#[should_panic(expected = "the best quote did not trade")]
+fn keep_the_improved_quote_of_a_gateway_that_is_late_in_every_auction_after_an_expiry() {
+    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+    expire_winning_quote(&mut fixture, "99");
+    fixture.prices.insert(DEALERS[1], "98");
+
+    // Each response is 1.5 s late, so a full auction would have it.
+    let mut queue = VecDeque::new();
+    for elapsed_ms in (0..10_000).step_by(100) {
+        let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+        fixture.run_for(100);
+        queue.push_back(messages);
+        if elapsed_ms >= 1_500 {
+            release_messages(&mut fixture, &queue.pop_front().unwrap());
+        }
+    }
 
     check_best_dealer_wins(&mut fixture, "a");
 }
