@@ -27,6 +27,8 @@ In a halt without a quorum neither works: no node stores the bound, and clients'
 
 **Open.** A copy of the disk from the last 2 s before a crash has the version that the nodes know, so it looks like the latest. Closing that needs a write to the nodes before each decline is reported, which either
 shows them every decline or delays each by a second.
+Treating every new holder of the lease as outdated was built too. It closes this case, but each restart is a new holder: four tests then lost the best quote or the order to an ordinary restart, among them
+`keep_the_best_quote_while_its_gateway_restarts`. That is worse, and was dropped.
 
 **A paused gateway.** An answer that a gateway reads after a pause may have been sent in time, or not. Both look the same to it, and the first must
 [keep its auction](late-quotes.md). So a dealer that pauses its own gateway gains what a modified one can: up to 3 s, within the venue's budget for late gateways.

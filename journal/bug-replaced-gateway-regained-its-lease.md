@@ -21,7 +21,8 @@
 - **Fix:** the gateway no longer relies on the lease for this. A completed periodic write proves that no replacement had started before it, and a replacement reports no final
   failure in its first 17 s plus the quote timeout. So a gateway signs attempts and renews their leases only for 8 s from the start of such a write. After a longer gap it lists
   every node's registers again, and applies a replacement's pages once 11 nodes are read. If over five nodes list nothing, or older versions than before, it cannot know, and expires its open orders.
+  A gateway that has also lost its lease in such a gap shows no request until that write, since the replacement may have turned a kill switch on.
 - **Rejected:** a node that refuses every holder it does not remember would stop a correct gateway after a halt in which other nodes return than had failed.
   Expiring the orders after every gap would undo [an earlier fix](bug-order-expired-after-disconnection.md).
 - **Cost:** orders wait while a gateway cannot write to 11 nodes for 8 s, and for up to two more writes after that. If every copy is lost, the order's reason becomes `expired`.
-- **Tests:** those that start with `gateway::trade_no_finally_cancelled_order_in_a_replaced_process`. They replace a test of one node's table, which showed only that a node without its disk grants the lease.
+- **Tests:** those that start with `gateway::trade_no_finally_cancelled_order_in_a_replaced_process` or `gateway::quote_nothing_in_a_replaced_process`. They replace a test of one node's table, which showed only that a node without its disk grants the lease.

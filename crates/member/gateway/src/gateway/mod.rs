@@ -52,6 +52,7 @@ pub struct GatewayCore {
     reads: Reads,
     ledger_updates: UpdateQueue,
     ledger_clock: Option<LedgerClock>,
+    is_lease_missing: bool,
 }
 
 impl GatewayCore {
@@ -106,6 +107,7 @@ impl GatewayCore {
             reads,
             ledger_updates: UpdateQueue::default(),
             ledger_clock: None,
+            is_lease_missing: false,
         })
     }
 
@@ -356,6 +358,8 @@ impl GatewayCore {
             dealers.handle_limits_change(context, account);
         }
         let Context { now_ms, replicas, configuration, effects, .. } = context;
+        // Another process may have held the lease meanwhile, and changed the controls.
+        dealers.is_fenced &= self.is_lease_missing || !replicas.failures.is_exclusive(*now_ms);
         replicas.client.send_requests(*now_ms, configuration, &mut effects.outbox);
     }
 
@@ -452,7 +456,11 @@ impl Core for GatewayCore {
     }
 
     fn set_fenced(&mut self, is_fenced: bool) {
-        self.dealers.is_fenced = is_fenced;
+        if std::mem::replace(&mut self.is_lease_missing, is_fenced) && !is_fenced {
+            // The driver has dropped the earlier requests.
+            self.context.replicas.client.invalidate_versions();
+        }
+        self.dealers.is_fenced |= is_fenced;
     }
 
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {

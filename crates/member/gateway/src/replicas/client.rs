@@ -112,8 +112,10 @@ impl RegisterClient {
     }
 
     /// Sends no node a value before it has listed its versions again, and has returned the newer ones.
-    pub(super) fn invalidate_versions(&mut self) {
-        self.nodes.iter_mut().for_each(|node| (node.next_list_ms, node.due_ms) = (0, 0));
+    pub fn invalidate_versions(&mut self) {
+        for node in &mut self.nodes {
+            (node.next_list_ms, node.due_ms, node.retry_delay_ms) = (0, 0, 0);
+        }
     }
 
     /// Returns whether more nodes than the fault bound have lost their values since the previous call.

@@ -370,6 +370,31 @@ fn trade_no_finally_cancelled_order_in_a_replaced_process_after_every_node_has_l
 }
 
 #[test]
+fn quote_nothing_in_a_replaced_process_before_it_has_read_its_replacements_kill_switch() {
+    use vireo_runtime::Core;
+
+    let (mut fixture, dealer) = (Fixture::new_funded(23), DEALERS[1]);
+    let (gateway, handle) = (get_gateway(dealer), fixture.best_dealer_gateway);
+    fixture.simulation.call_core(handle, |core, _, _| core.set_fenced(true));
+    let primary = fixture.simulation.detach_process(gateway);
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(10_000);
+    fixture.send_call(dealer, Call::SetKillSwitch { member: parse_member(dealer), is_on: true }).unwrap();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != gateway || envelope.channel != Channel::Register
+    });
+    fixture.simulation.attach_process(gateway, primary);
+    fixture.simulation.call_core(handle, |core, _, _| core.set_fenced(false));
+    fixture.run_for(3_000);
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(500);
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
+#[test]
 fn continue_an_order_after_a_long_disconnection_in_which_five_nodes_have_lost_their_disks() {
     let mut fixture = Fixture::new_funded(20);
     set_disconnected(&mut fixture, true);

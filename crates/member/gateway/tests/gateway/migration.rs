@@ -135,6 +135,39 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
 }
 
 #[test]
+#[should_panic(expected = "the cursor skips a failure")]
+fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_their_backup() {
+    let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let backup_entries = [("first", 7_000u64), ("second", 8_000)].map(|(order_id, lease_end_ms)| {
+        let order_tag = keys.viewing_key.derive_order_tag(order_id);
+        let nullifier = compute_order_nullifier(&network_id, &client, &order_tag);
+        let changes = (
+            3u32,
+            (0u8, client, create_terms(order_id), 0u16, 0u64),
+            (1u8, nullifier, lease_end_ms),
+            (2u8, nullifier, Some(1u64), 0u8, Failure::Unfunded),
+        );
+        encode(&(3u32, network_id, 0u64, 0u8, changes))
+    });
+    let version_4_entry = encode(&(4u32, network_id, 0u64, 0u8, EMPTY_LIST));
+    let mut list_failures_on_disk = |entries: Vec<_>, after_tag| {
+        fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
+        fixture.simulation.restart_node(gateway);
+        match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
+            Ok(Reply::Failures(orders)) => orders,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    };
+    let first_tag = list_failures_on_disk([&backup_entries[..], &[version_4_entry]].concat(), None)[0].tag;
+
+    let orders = list_failures_on_disk(backup_entries.into(), Some(first_tag));
+
+    let order_ids = Vec::from_iter(orders.iter().map(|order| &order.order_id));
+    assert_eq!(order_ids, ["second"], "the cursor skips a failure");
+}
+
+#[test]
 fn copy_the_failures_of_a_version_3_log_although_an_empty_standby_has_started_first() {
     let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
     fixture.submit_order(&create_test_order("new")).unwrap();
