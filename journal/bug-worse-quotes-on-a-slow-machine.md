@@ -54,4 +54,4 @@ By reading, repeats also count against `max_client_unfilled_requests`, which non
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension`, both `close_no_auction_without_a_running_gateway_*`, and for liveness
 `trade_at_any_lifetime_without_a_running_gateway_that_never_responds` and `stop_repeating_auctions_for_a_running_gateway_that_has_used_up_its_budget`. Also `leave_a_dealer_out_under_overload_only_after_six_refusals`,
-`count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided` and `repeat_a_delayed_attempt_that_is_too_short_for_the_dealer_of_an_excluded_client`.
+`count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided` and `report_no_decline_of_a_request_that_a_delay_has_made_too_short`.

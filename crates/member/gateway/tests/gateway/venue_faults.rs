@@ -81,25 +81,21 @@ fn decline_only_short_requests_after_a_paused_venue_has_let_matches_expire() {
 }
 
 #[test]
-fn repeat_a_delayed_attempt_that_is_too_short_for_the_dealer_of_an_excluded_client() {
+fn report_no_decline_of_a_request_that_a_delay_has_made_too_short() {
     let mut fixture = Fixture::with_instruction_nodes(2).fund_members();
     set_instruction_nodes_paused(&mut fixture, true);
-    for index in 0..3 {
+    for index in 0..4 {
         fixture.set_venues_paused(true);
-        let order = create_order(&format!("order-{index}"), MILLION, Mode::Proven);
-        fixture.submit_order(&NewOrder { lifetime_ms: Some(3_000), ..order }).unwrap();
+        let order = create_order(&index.to_string(), MILLION, Mode::Proven);
+        let dealers = vec![parse_member(DEALERS[1])];
+        fixture.submit_order(&NewOrder { lifetime_ms: Some(3_000), dealers, ..order }).unwrap();
         fixture.run_for(500);
         fixture.set_venues_paused(false);
         fixture.run_for(4_000);
     }
-    set_instruction_nodes_paused(&mut fixture, false);
-    let messages = crate::late_quotes::hold_venue_messages(&mut fixture, CLIENT);
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-    fixture.run_for(4_300);
 
-    crate::late_quotes::release_messages(&mut fixture, &messages);
-
-    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(count_requests(&fixture), 3);
+    assert_ne!(fixture.wait_for_failure("3"), Failure::NoTrade, "the dealer was not asked");
 }
 
 #[test]
