@@ -16,7 +16,7 @@ use crate::error::{Error, Result};
 pub(crate) struct RequestLine {
     instrument: String,
     side: Side,
-    /// With a `terms_amount`, this is only an estimate at the reference price.
+    /// With a `terms_amount`, this is only an estimate at the reference price, or zero if the gateway has none yet.
     quantity: String,
     /// The exact amount of `currency`, if the client has fixed that. The base amount is this divided by the quoted rate.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -30,9 +30,9 @@ impl RequestLine {
     fn new(market: &Market, line: &api::RequestedLine) -> Option<Self> {
         let (instrument, side, quantity, terms_amount) = match market.find_listed_pair(&line.instrument) {
             Some(pair) => {
-                let estimate =
-                    compute_principal(line.quantity, market.find_encoded_reference_price(&line.instrument)?);
-                (pair, invert_side(line.side), estimate.ok()?, Some(pair.format_cash(line.quantity)))
+                let price = market.find_encoded_reference_price(&line.instrument);
+                let estimate = price.and_then(|price| compute_principal(line.quantity, price).ok());
+                (pair, invert_side(line.side), estimate.unwrap_or(0), Some(pair.format_cash(line.quantity)))
             }
             None => (market.get_instrument(&line.instrument)?, line.side, line.quantity, None),
         };
@@ -211,4 +211,27 @@ pub(crate) struct AnswerResult {
 pub(crate) struct AnswerResults {
     /// In the order of the answers.
     pub results: Vec<AnswerResult>,
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_market::MarketSpec;
+    use vireo_prover::testing::create_market_spec;
+
+    use super::*;
+
+    #[test]
+    fn show_a_terms_amount_of_a_pair_without_a_reference_price() {
+        let spec = MarketSpec { reference_data: Default::default(), ..create_market_spec() };
+        let line = api::RequestedLine {
+            instrument: "EURUSD:terms".parse().unwrap(),
+            side: vireo_protocol::Side::Sell,
+            quantity: 100_000,
+            accrued: 0,
+        };
+
+        let line = RequestLine::new(&spec.try_into().unwrap(), &line).expect("the request is dropped");
+
+        assert_eq!((line.terms_amount.as_deref(), line.quantity.as_str()), (Some("1000.00"), "0.00"));
+    }
 }
