@@ -12,7 +12,8 @@ currencies. Both need market data that changes daily, for 10,000 instruments. A 
 | **One appointed key, outside the ledger** | Chosen. An order signs the limit and values that it used, so nodes need not agree on them, and only the latest publication is kept. |
 
 The cost is that the ledger does not tell a node that it is behind. Each node asks three decision nodes at its start and every
-10 s. A gateway that has lost its disk has the market file's first prices until the first answer.
+10 s. A gateway that has lost its disk has the market file's first prices until the first answer, and
+[sends no order](bug-gateway-started-with-old-prices.md) meanwhile.
 
 A publication repeats all earlier entries. A publisher whose directory lacks the last one would therefore revert the
 other instruments, so the command first fetches the latest from the nodes. Making each file the whole truth was simpler, but a

@@ -8,6 +8,7 @@ mod header_reader;
 mod joining;
 mod market;
 mod messages;
+mod price_check;
 mod publisher;
 mod store;
 

@@ -12,7 +12,10 @@ use vireo_protocol::{
 };
 use vireo_runtime::{Core, Effects, Input};
 
-use crate::{MarketMessage, MarketStore, header_reader::HeaderReader, messages::compute_reservation_digest};
+use crate::{
+    MarketMessage, MarketStore, header_reader::HeaderReader, messages::compute_reservation_digest,
+    price_check::PriceCheck,
+};
 
 /// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
 const FIRST_FETCH_DELAY_MS: u64 = 50;
@@ -28,6 +31,9 @@ const ROLL_POLL_INTERVAL_MS: u64 = 100;
 
 /// A core that works under a market, and follows the ledger's configuration.
 pub trait MarketCore: Core {
+    /// Whether the core signs limits that it takes from the published prices.
+    const NEEDS_CURRENT_PRICES: bool = false;
+
     fn get_configuration(&self) -> &Arc<Configuration>;
 
     /// Returns the highest header that the core has verified.
@@ -37,6 +43,9 @@ pub trait MarketCore: Core {
 
     /// Continues under `market`, which is a later state of the current one.
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Self::Completion>);
+
+    /// Tells a core with [`Self::NEEDS_CURRENT_PRICES`] whether its market may lack a publication from before its start.
+    fn set_prices_outdated(&mut self, _may_be_outdated: bool) {}
 }
 
 pub(crate) fn list_decision_nodes(configuration: &Configuration) -> impl Iterator<Item = PublicKey> {
@@ -86,6 +95,7 @@ pub struct MarketFollower<C> {
     /// When the next scheduled roll is expected to be due.
     next_roll_ms: Option<u64>,
     reservation: Option<Reservation>,
+    price_check: PriceCheck,
 }
 
 impl<C: MarketCore> MarketFollower<C> {
@@ -114,6 +124,7 @@ impl<C: MarketCore> MarketFollower<C> {
             observed_height: 0,
             next_roll_ms: None,
             reservation: None,
+            price_check: PriceCheck::default(),
         }
     }
 
@@ -158,6 +169,16 @@ impl<C: MarketCore> MarketFollower<C> {
                     let refusal = MarketMessage::Reserved { unix_ms, is_granted: false, publication: None };
                     return effects.outbox.send(envelope.peer, &refusal);
                 }
+            }
+            Ok(MarketMessage::Stored { published_unix_ms, .. })
+                if list_decision_nodes(self.core.get_configuration()).any(|key| key == envelope.peer) =>
+            {
+                return self.price_check.handle_report(
+                    envelope.peer,
+                    published_unix_ms,
+                    &self.market,
+                    &mut effects.outbox,
+                );
             }
             _ => return,
         }
@@ -390,7 +411,15 @@ impl<C: MarketCore> Core for MarketFollower<C> {
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
+        if C::NEEDS_CURRENT_PRICES {
+            let is_current = self.price_check.update_result(self.core.get_configuration(), &self.market);
+            self.core.set_prices_outdated(!is_current);
+        }
         self.core.advance(now_ms, effects);
+        // Until then, the configuration may list replaced nodes.
+        if self.core.is_ready() {
+            self.price_check.send_due_probe(now_ms, self.core.get_configuration(), &mut effects.outbox);
+        }
         if !self.market.history.staged_updates.is_empty()
             && self.change_count != Some(self.core.get_configuration().get_change_count())
         {
@@ -415,6 +444,7 @@ impl<C: MarketCore> Core for MarketFollower<C> {
             .chain(self.next_roll_ms)
             .chain(self.header_reader.get_next_deadline_ms())
             .chain(self.get_next_poll_ms())
+            .chain(self.price_check.get_next_deadline_ms().filter(|_| self.core.is_ready()))
             .min()
     }
 

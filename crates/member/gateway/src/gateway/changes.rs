@@ -12,6 +12,12 @@ use super::GatewayCore;
 use crate::{accounts::BOND_ACCOUNT, api::MembersFile, context::Completion};
 
 impl MarketCore for GatewayCore {
+    const NEEDS_CURRENT_PRICES: bool = true;
+
+    fn set_prices_outdated(&mut self, may_be_outdated: bool) {
+        self.orders.may_have_outdated_prices = may_be_outdated;
+    }
+
     fn get_configuration(&self) -> &Arc<Configuration> {
         self.context.ledger.get_configuration()
     }

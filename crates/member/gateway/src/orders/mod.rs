@@ -130,6 +130,8 @@ impl OpenOrder {
 #[derive(Default)]
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
+    /// No attempt starts meanwhile, since it would sign the limits of an earlier price publication.
+    pub may_have_outdated_prices: bool,
     orders: BTreeMap<Nullifier, OpenOrder>,
     order_shares: Shares,
     /// The stored orders of accounts that the members file or the market does not list yet.
@@ -270,7 +272,8 @@ impl Orders {
             self.resume_orders(context, header);
         }
         self.renew_leases(context);
-        let is_blocked = are_receipts_late || context.venues.get_idle_time_ms() > now_ms;
+        let is_blocked =
+            are_receipts_late || self.may_have_outdated_prices || context.venues.get_idle_time_ms() > now_ms;
         if is_blocked {
             self.admission.require_credits(now_ms);
         }

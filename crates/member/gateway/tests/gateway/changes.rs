@@ -5,7 +5,8 @@ use std::sync::Arc;
 use vireo_crypto::{PublicKey, hash};
 use vireo_gateway::api::*;
 use vireo_market::{
-    CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole, RollSchedule,
+    Collar, CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole,
+    ReferenceData, ReferencePrice, RollSchedule,
 };
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
@@ -447,4 +448,34 @@ fn settle_every_order_across_a_scheduled_roll_and_roll_no_earlier() {
     let dates: Vec<_> = trades.iter().map(|trade| trade.lines[0].settlement_date.to_string()).collect();
     assert_eq!(dates[..20], ["2027-01-29"; 20]);
     assert_eq!(dates[35..], ["2027-02-01"; 25]);
+}
+
+#[test]
+fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    let publisher = derive_test_keys("publisher").signing_key;
+    change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
+    let encoded_price = fixture.get_bond().parse_price("98").unwrap();
+    let price = ReferencePrice { encoded_price, collar_percent: Collar::from_percent(1) };
+    let data = ReferenceData { prices: [(BOND_ID.parse().unwrap(), price)].into(), ..Default::default() };
+    let publication =
+        MarketMessage::Publication(fixture.network.market.sign_publication(data, 1, &publisher).into());
+    // Two members of each venue miss it too.
+    for (venue, index) in (0..2).flat_map(|venue| (2..7).map(move |index| (venue, index))) {
+        let envelope = Envelope::new(get_decision_node(venue, index), &publication);
+        fixture.simulation.send_message(publisher.get_public_key(), envelope);
+    }
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway || !matches!(envelope.decode(), Ok(MarketMessage::Publication(_)))
+    });
+    fixture.run_for(100);
+
+    fixture.simulation.restart_node(gateway);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(2_000);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(2_000);
+
+    let state = &fixture.list_order_statuses("a").last().unwrap().state;
+    assert_eq!(*state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
 }
