@@ -7,7 +7,10 @@
 - **Fix:** the gateway fetches the notice of each trade that neither its attempt nor its archive has, until three members
   have answered. At first that left claims to the watcher, which ignores one that has settled during the outage.
 - **Cost:** one scan of the recent archive at a start, and at most 1,024 fetches in 500 ms.
-- **Not fixed:** a venue keeps a notice only for the attempt's lifetime plus a challenge period, so a longer outage still loses
-  the quotes. Any time limit only moves the loss, and the ledger has no losing quote. A fix needs a durable mailbox for each gateway at every decision
-  node, which was not built. `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute` is expected to fail.
+- **A longer outage:** a venue kept a notice only for the attempt's lifetime plus a challenge period, and any time limit only moves the loss. But a gateway starts no trade while it is down, so a limit
+  on size suffices. When a batch expires, a decision node now keeps the sealed notices of each client whose gateway has not been connected ever since the certificate, up to the latest 4 MiB for that gateway. The gateway
+  fetches those of orders that its log shows as open, at any age. Keeping the latest notices of every gateway would have sealed each trade again at every node.
+  `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute` tests it.
+- **Not fixed:** those notices are in memory, so they are lost if all of the venue's nodes that have them restart. A node's log is pruned by time, so they need a store of their own, which was not built.
+  `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down` is expected to fail.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`, and the same for a claim.

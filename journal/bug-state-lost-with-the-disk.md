@@ -38,6 +38,10 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 - **An open order.** It would have to be at 11 nodes before its acknowledgement, and only the periodic write can carry it without showing them each order. A prototype did that, and the order
   outlived its disk. But an acknowledgement took up to 1 s, which is longer than most auctions, and never came without a quorum. An order took about 140 bytes, so 2,500 orders/s at one gateway would
   overwrite every final failure within a minute. It broke 17 other gateway tests, and was dropped. Nothing wrong trades, and the member can send the order again.
+  A second prototype left the ring alone. It put only the orders and cancellations that had not ended by the next write into the free space of the deltas, and held each reply until the copy or the order's end. The order
+  outlived its disk, and the nodes saw nothing new. But of 1,000 orders at paused venues it acknowledged 4 a second, and none after the 64th. It also failed 16 other gateway tests, and was dropped.
+  No tuning removes that limit. A node sees the bytes that it gets, so hiding a rate of orders means always sending at that rate. At 140 bytes an order and 2,500 a second, that is 45 Mbit/s from every idle gateway to 16 nodes.
+  Writes that follow the load show the nodes the orders that never trade.
   `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
 - **Failures beyond the ring** are on one disk. A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
   only moves the loss. `gateway::keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.

@@ -20,6 +20,7 @@ use crate::{
     drop_copy::{DropCopy, PERIOD_MS},
     log_entry::LogEntry,
     losses::{Losses, ScheduledReport},
+    missed_notices::MissedNotices,
     notices::{report_covers, report_no_matches},
     peer::PeerMessage,
     store::Store,
@@ -34,6 +35,8 @@ pub(crate) struct Endorser {
     store: Store,
     losses: Losses,
     pub drop_copy: DropCopy,
+    pub missed_notices: MissedNotices,
+    has_read_ledger: bool,
     /// (local time at which to ask for the certificate, root)
     fetch_timers: BTreeSet<(u64, Digest)>,
     /// The signatures for this member's own proposals, by batch id.
@@ -47,9 +50,17 @@ impl Endorser {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<Self, StartError> {
         let parameters = context.committee.configuration.parameters.clone();
-        let (losses, drop_copy, fetch_timers, own_endorsements) = Default::default();
-        let mut endorser =
-            Self { store: Store::new(parameters.clone()), losses, drop_copy, fetch_timers, own_endorsements };
+        let (losses, drop_copy, missed_notices, has_read_ledger, fetch_timers, own_endorsements) =
+            Default::default();
+        let mut endorser = Self {
+            store: Store::new(parameters.clone()),
+            losses,
+            drop_copy,
+            missed_notices,
+            has_read_ledger,
+            fetch_timers,
+            own_endorsements,
+        };
         let (mut dispute_sequence, mut entries) = (0, entries.into_iter().peekable());
         context.disputes.has_restarted = entries.peek().is_some();
         for (entry_index, entry) in entries.enumerate() {
@@ -296,8 +307,14 @@ impl Endorser {
         self.own_endorsements.clear();
     }
 
-    pub fn remove_expired(&mut self, ledger_time_ms: u64) {
-        self.store.remove_expired(ledger_time_ms);
+    pub fn remove_expired(&mut self, context: &Context, ledger_time_ms: u64) {
+        // A recovered log can hold a whole segment of batches that expired long ago.
+        let is_recovering = !std::mem::replace(&mut self.has_read_ledger, true);
+        self.store.remove_expired(ledger_time_ms, |batch| {
+            if !is_recovering {
+                self.missed_notices.add_batch(&context.committee, batch);
+            }
+        });
         self.losses.remove_expired(ledger_time_ms);
     }
 

@@ -32,6 +32,7 @@ mod log_entry;
 mod losses;
 mod machine;
 mod metrics;
+mod missed_notices;
 mod node;
 mod note_reads;
 mod notices;

@@ -231,6 +231,7 @@ impl DecisionCore {
         }
         roots.into_iter().for_each(|root| endorser.request_certificate(context, root));
         send_decisions(context, endorser.get_store(), gateway, &trade_digests);
+        endorser.missed_notices.send_notices(context, gateway, &trade_digests);
     }
 
     fn handle_peer_message(&mut self, sender: MemberIndex, message: PeerMessage, byte_count: usize) {
@@ -307,6 +308,7 @@ impl DecisionCore {
     }
 
     fn handle_disconnect(&mut self, peer: PublicKey) {
+        self.endorser.missed_notices.handle_disconnect(&peer);
         let context = &mut self.context;
         match context.committee.find_peer(&peer) {
             Some(member) => self.coordinator.handle_disconnect(context, member),
@@ -323,7 +325,9 @@ impl DecisionCore {
             disputes.apply_update(*now_ms, &committee.configuration.parameters, &update, effects);
             match update {
                 LedgerUpdate::Configuration(configuration) => self.set_configuration(configuration),
-                LedgerUpdate::Complete(header) => self.endorser.remove_expired(header.ledger_time_ms),
+                LedgerUpdate::Complete(header) => {
+                    self.endorser.remove_expired(&self.context, header.ledger_time_ms)
+                }
                 _ => {}
             }
         }
@@ -398,7 +402,10 @@ impl Core for DecisionCore {
     fn handle_input(&mut self, now_ms: u64, input: Input<Completion>, effects: &mut Effects) {
         self.run_with_effects(now_ms, effects, |core| match input {
             Input::Message(envelope) => core.handle_envelope(&envelope),
-            Input::Connected(peer) => core.auctioneer.handle_connect(&core.context, peer),
+            Input::Connected(peer) => {
+                core.auctioneer.handle_connect(&core.context, peer);
+                core.endorser.missed_notices.handle_connect(&core.context, peer);
+            }
             Input::Disconnected(peer) => core.handle_disconnect(peer),
             Input::Completed(Completion(completion)) => core.handle_completion(completion),
         });

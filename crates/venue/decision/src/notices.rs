@@ -25,7 +25,7 @@ const RESEND_INTERVAL_MS: u64 = 200;
 const MAX_PRICE_MESSAGE_BYTES: usize = 16 << 10;
 
 /// Returns the notices of the trades that `is_selected` accepts, by gateway.
-fn create_notices(
+pub(crate) fn create_notices(
     committee: &Committee,
     batch: &SignedBatch,
     is_selected: impl Fn(&TradeRecord) -> bool,

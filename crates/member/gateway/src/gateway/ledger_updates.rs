@@ -123,6 +123,7 @@ impl GatewayCore {
                         context,
                         &effects.reference,
                         receipt.get_header().ledger_time_ms,
+                        orders.is_order_open(&effects.reference.nullifier),
                     );
                 }
             } else {

@@ -33,6 +33,10 @@ impl Orders {
         self.start_attempt(context, nullifier, inputs);
     }
 
+    pub fn is_order_open(&self, nullifier: &Nullifier) -> bool {
+        self.orders.contains_key(nullifier)
+    }
+
     pub fn restore_inputs(&mut self, attempt: AttemptInputs) {
         self.restored_inputs.attempts.push(attempt);
     }

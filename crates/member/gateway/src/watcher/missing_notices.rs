@@ -1,7 +1,7 @@
 //! Fetches the notices of hosted clients' trades that the auction archive lacks.
 //!
 //! A venue sends a notice once, so a gateway that is down or disconnected misses it. The venue keeps it for as long as
-//! the trade could have been challenged as a claim.
+//! the trade could have been challenged as a claim, and from then on only for such a gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +26,8 @@ struct MissingNotice {
     venue: VenueId,
     /// The ledger time of the trade.
     settled_ms: u64,
+    /// The ledger time at which the gateway read the trade.
+    read_ms: u64,
     fetch_count: u32,
     /// A bit for each member whose notice has been archived.
     senders: u8,
@@ -40,7 +42,7 @@ pub(crate) struct MissingNotices {
     next_fetch_ms: Option<u64>,
 }
 
-/// Returns the ledger time of the oldest trade whose notice a venue may still have.
+/// Returns the ledger time of the oldest trade whose notice a venue still has for any gateway.
 fn get_min_settled_ms(context: &Context) -> u64 {
     let retention_ms =
         context.get_attempt_lifetime_ms() + context.configuration.parameters.get_max_challenge_period_ms();
@@ -48,12 +50,22 @@ fn get_min_settled_ms(context: &Context) -> u64 {
 }
 
 impl MissingNotices {
-    pub fn add_trade(&mut self, context: &Context, reference: &TradeReference, settled_ms: u64) {
+    /// An old trade counts only if `is_order_open`, since an empty disk lacks the notices of all history.
+    pub fn add_trade(
+        &mut self,
+        context: &Context,
+        reference: &TradeReference,
+        settled_ms: u64,
+        is_order_open: bool,
+    ) {
         let &TradeReference { nullifier, venue, trade_digest, .. } = reference;
-        if context.auctions.directory.is_some() && settled_ms >= get_min_settled_ms(context) {
+        if context.auctions.directory.is_some()
+            && (is_order_open || settled_ms >= get_min_settled_ms(context))
+        {
+            let read_ms = context.estimate_ledger_time_ms();
             self.trades.insert(
                 trade_digest,
-                MissingNotice { nullifier, venue, settled_ms, fetch_count: 0, senders: 0 },
+                MissingNotice { nullifier, venue, settled_ms, read_ms, fetch_count: 0, senders: 0 },
             );
         }
     }
@@ -90,8 +102,8 @@ impl MissingNotices {
             return;
         };
         *next_fetch_ms = context.now_ms + MAX_CHECK_INTERVAL_MS;
-        let min_settled_ms = get_min_settled_ms(context);
-        self.trades.retain(|_, trade| trade.settled_ms >= min_settled_ms);
+        let min_read_ms = get_min_settled_ms(context);
+        self.trades.retain(|_, trade| trade.read_ms >= min_read_ms);
         let mut trades: Vec<_> = self.trades.iter_mut().collect();
         trades.sort_by_key(|(_, trade)| (trade.fetch_count, trade.settled_ms));
         let mut fetches = BTreeMap::<_, Vec<_>>::new();
@@ -111,11 +123,12 @@ impl MissingNotices {
     }
 
     fn start_search(&mut self, context: &mut Context) {
-        let Some(directory) = context.auctions.directory.clone().filter(|_| !self.trades.is_empty()) else {
+        let min_settled_ms = self.trades.values().map(|trade| trade.settled_ms).min();
+        let Some((directory, min_settled_ms)) = context.auctions.directory.clone().zip(min_settled_ms) else {
             return self.finish_search(&[]);
         };
         let mut trade_digests: BTreeSet<_> = self.trades.keys().copied().collect();
-        let min_time_ms = get_min_settled_ms(context).saturating_sub(context.get_attempt_lifetime_ms());
+        let min_time_ms = min_settled_ms.saturating_sub(context.get_attempt_lifetime_ms());
         context.effects.spawn_job(Priority::Normal, move || {
             let mut archived_trades = Vec::new();
             let result = scan_recent_notices(&directory, min_time_ms, |_, notice| {

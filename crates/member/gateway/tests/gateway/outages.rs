@@ -133,8 +133,17 @@ fn archive_the_quotes_of_a_claim_that_settled_while_its_gateway_was_down() {
 }
 
 #[test]
-#[should_panic(expected = "the venue has dropped the quotes")]
 fn archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute() {
+    check_quotes_after_long_outage(false);
+}
+
+#[test]
+#[should_panic(expected = "the venue has dropped the quotes")]
+fn archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down() {
+    check_quotes_after_long_outage(true);
+}
+
+fn check_quotes_after_long_outage(are_venues_restarted: bool) {
     let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
     fixture.run_for(3_000);
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
@@ -144,6 +153,11 @@ fn archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute() {
     fixture.run_until(|fixture| fixture.count_trades() == 1);
 
     fixture.run_for(60_000);
+    if are_venues_restarted {
+        for node in fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes) {
+            fixture.simulation.restart_node(node);
+        }
+    }
     fixture.simulation.restart_node(get_gateway(CLIENT));
     fixture.run_for(3_000);
     fixture.simulation.crash_node(get_gateway(CLIENT));
