@@ -10,3 +10,11 @@
 - **Cost:** such an order's status lacks `deadline_ledger_ms` until that block. The log has a new record, `DeadlineSet`.
 - **Test:** `gateway::give_an_order_that_is_accepted_during_a_disconnection_its_whole_lifetime`,
   `gateway::state_no_deadline_beyond_the_lifetime_of_an_order_that_is_accepted_during_a_halt`.
+
+## An old block after the reconnection
+
+- **Found by:** another independent model tester of the recorded load, in 5 of 10 reconnections after 21 s.
+- **Cause:** records come with the certificates of their own blocks. If they preceded the audit, the gateway took a 17 s old header as current, and added the order's
+  remaining local time to it. The same header set its wall clock back, which shortened an order that it accepted just then.
+- **Fix:** the deadline is the header's ledger time plus what remained at that header's own wall time, so its age does not matter. Only an audit sets the wall clock back by over 1 s.
+- **Tests:** `keep_the_lifetime_of_an_open_order_if_a_reconnected_gateway_first_reads_an_old_block` and `keep_the_lifetime_of_an_order_that_is_accepted_directly_after_an_old_block`.

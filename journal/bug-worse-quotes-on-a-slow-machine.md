@@ -41,6 +41,16 @@ but closed 41 without a response. None of those became a worse trade in that run
 | A dealer declined delayed attempts as too short, after that client's matches had expired. | It does not respond, so the attempt is repeated. |
 | Every delayed repeat looked short, so all seven members asked its dealers. | Only an attempt whose client has announced it does. |
 
+**Result** of both fixes, on `5bc5318` with the `full` profile at 2,500/s, one run each. All orders settled, and under 0.1% of the CPU was stolen. The run before the fixes shared the machine with a build.
+
+| Build | Cores | CPU a trade | Wrong winners |
+| --- | --- | --- | --- |
+| `f310274` | 12 | 12.3 ms | 248 of 100,000 |
+| `5bc5318` | 12 | 5.7 ms | 0 of 100,000 |
+| `5bc5318` | 8 | 16.7 ms | 0 of 75,000 |
+
+The first runs' 4 to 5% and their `no_trade` failures were never reproduced, so it is not known which of these paths they took.
+
 **Rejected, not built.**
 - Counting any response as a sign of life. A backup has asked that gateway nothing before, and its request waits behind the backlog.
 - Heartbeats only while there are requests. They would show a venue when other venues ask that dealer.

@@ -35,6 +35,8 @@ const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
 /// The number of recent intervals between blocks that show whether the committee is slow.
 const BLOCK_INTERVAL_COUNT: usize = 4;
+/// A header that would set the wall clock back by more than this is an old one, unless an audit confirms it.
+const MAX_UNAUDITED_STEP_BACK_MS: u64 = 1_000;
 /// Bounds a header's age at its arrival, as a multiple of the time by which ledger time falls behind in one block.
 const MAX_DELAY_FACTOR: u64 = 8;
 
@@ -159,12 +161,12 @@ impl Orders {
             if lifetime.get_deadline_ms().is_none()
                 && order.is_synced
                 && !matches!(order.phase, Phase::Restored)
-                && context.ledger.get_header().is_some_and(|header| {
-                    header.wall_time_ms + terms.get_lifetime_ms(&context.market) >= lifetime.wall_deadline_ms
-                })
+                && let Some(header) = context.ledger.get_header()
+                && header.wall_time_ms + terms.get_lifetime_ms(&context.market) >= lifetime.wall_deadline_ms
             {
-                let remaining_ms = order.bounds.stop_ms.saturating_sub(context.now_ms);
-                let deadline_ms = lifetime.lease_end_ms.max(ledger_time_ms + remaining_ms);
+                // Both times are the header's own, since it can be an old one that came with a backlog of records.
+                let remaining_ms = lifetime.wall_deadline_ms.saturating_sub(header.wall_time_ms);
+                let deadline_ms = lifetime.lease_end_ms.max(header.ledger_time_ms + remaining_ms);
                 order.bounds.max_expiry_ms = order.bounds.max_expiry_ms.min(deadline_ms);
                 (lifetime.deadline_ms, order.is_synced) = (deadline_ms, false);
                 context.log.append_change(LogRecord::DeadlineSet { nullifier, deadline_ms });
@@ -216,6 +218,13 @@ pub(super) struct WallClock {
 }
 
 impl WallClock {
+    /// Returns whether `header` may only be the block of a record in a backlog, so that its arrival shows no time.
+    pub fn is_outdated(&self, now_ms: u64, header: &Header, audited_height: u64) -> bool {
+        audited_height <= self.sample.0.height
+            && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS < self.estimate_time_ms(now_ms)
+            && self.sample.0.height > 0
+    }
+
     pub fn record_header(&mut self, now_ms: u64, header: &Header) {
         let previous = self.sample.0;
         if header.wall_time_ms != previous.wall_time_ms {

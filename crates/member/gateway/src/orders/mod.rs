@@ -258,7 +258,13 @@ impl Orders {
         }
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
-        self.wall_clock.record_header(now_ms, header);
+        if !self.wall_clock.is_outdated(
+            now_ms,
+            header,
+            context.complete.map_or(0, |complete| complete.height),
+        ) {
+            self.wall_clock.record_header(now_ms, header);
+        }
         self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();
         if self.start_height.is_none() {
             self.start_height = Some(header.height);

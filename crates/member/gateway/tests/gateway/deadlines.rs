@@ -1,7 +1,11 @@
 //! Orders end: at their deadlines, on cancellation and under the kill switch, whatever disk the gateway returns with.
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Event, Mode, wire::Envelope};
+use vireo_protocol::{
+    Event, Mode, Submission,
+    rpc::{LedgerResponse, ReadResult},
+    wire::{Channel, Envelope},
+};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::fixture::*;
@@ -335,4 +339,54 @@ fn trade_no_cancelled_attempt_after_a_halt_of_a_slow_committee() {
 
     assert_eq!(fixture.count_trades(), 0);
     assert_eq!(fixture.count_events(|event| matches!(event, Event::InstructionRefused { .. })), 1);
+}
+
+/// Disconnects the client's gateway for 21 s, in which it gets a deposit. It then first reads only that deposit's block.
+fn check_deadline_after_disconnection(is_accepted_before_deposit: bool) {
+    let mut fixture = Fixture::new_funded(2);
+    let order = NewOrder { lifetime_ms: Some(60_000), ..create_order("a", MILLION, Mode::Proven) };
+    let submit_order = |fixture: &mut Fixture| {
+        fixture.submit_order(&order).unwrap();
+        fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms)
+    };
+    let is_blocked = |envelope: &Envelope| {
+        envelope.peer == get_gateway(CLIENT) && envelope.channel == Channel::LedgerResponse
+    };
+    fixture.set_venues_paused(true);
+    fixture.simulation.set_message_filter(move |_, envelope| !is_blocked(envelope));
+    fixture.run_for(2_500);
+    let accepted_ms = is_accepted_before_deposit.then(|| submit_order(&mut fixture));
+    fixture.run_for(1_000);
+    fixture.network.create_funding(CLIENT, vec![(fixture.network.get_asset_id("USD"), 1)]);
+    fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+    fixture.run_for(17_500);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        !is_blocked(envelope)
+            || matches!(
+                envelope.decode(),
+                Ok(LedgerResponse::Read { result: ReadResult::Records { counts: None, .. }, .. })
+            )
+    });
+    let event_count = fixture.events.len();
+    fixture.run_until(|fixture| {
+        fixture.events[event_count..].iter().any(|event| matches!(event.kind, EventKind::Payment { .. }))
+    });
+    let accepted_ms = accepted_ms.unwrap_or_else(|| submit_order(&mut fixture));
+    fixture.run_for(1_500);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(8_000);
+
+    let lifetime_ms = fixture.submit_order(&order).unwrap().status.deadline_ledger_ms.unwrap() - accepted_ms;
+    assert!((59_000..61_000).contains(&lifetime_ms), "lifetime_ms {lifetime_ms}");
+}
+
+#[test]
+fn keep_the_lifetime_of_an_open_order_if_a_reconnected_gateway_first_reads_an_old_block() {
+    check_deadline_after_disconnection(true);
+}
+
+#[test]
+fn keep_the_lifetime_of_an_order_that_is_accepted_directly_after_an_old_block() {
+    check_deadline_after_disconnection(false);
 }
