@@ -74,6 +74,13 @@ impl Coupon<'_> {
                 < period_days(self).min(period_days(recorded))
     }
 
+    /// Returns whether `recorded` ends after this period's start, and both start on one date or on their issue dates.
+    fn shares_start_with(&self, recorded: &Self) -> bool {
+        let is_first = |coupon: &Self| coupon.start_date == coupon.terms.issue_date;
+        recorded.date > self.start_date
+            && (recorded.start_date == self.start_date || (is_first(self) && is_first(recorded)))
+    }
+
     /// Returns whether trades under `terms` from `settlement_date` on are priced as the payment of this coupon implies.
     fn is_continued_by(&self, terms: &BondInstrument, settlement_date: Date) -> bool {
         let get_basis = |coupon: &Coupon| {
@@ -226,17 +233,26 @@ impl Market {
         })
     }
 
-    /// Returns whether one of `announcements` covers `recorded`. Each means the period that its date ended at its time.
+    /// Returns whether one of `announcements` covers `recorded`. Each means the period that its date ended at its time,
+    /// and that of a redemption means the last one.
     pub fn is_coupon_announced(&self, recorded: &CouponVersions, announcements: &Announcements) -> bool {
         let Some(Distribution { instrument: id, .. }) = recorded.names.first() else { return false };
-        let first_name = Distribution { instrument: id.clone(), coupon_date: None };
+        let (first_name, coupon) =
+            (Distribution { instrument: id.clone(), coupon_date: None }, recorded.record.coupon);
+        // Only the earliest record counts, since a correction after it makes the next period a first one too.
+        let is_prolonged = |announced: &Coupon| {
+            announced.shares_start_with(&coupon)
+                && (self.list_detached_coupons(id).iter())
+                    .find(|record| announced.shares_start_with(&record.coupon))
+                    .is_some_and(|record| record.coupon.date == coupon.date)
+        };
         announcements.range(first_name..).take_while(|(name, _)| name.instrument == *id).any(
             |(name, time_ms)| {
                 let terms = self.list_bond_versions(id).find(|(.., end_ms)| time_ms <= end_ms);
                 let announced = terms.and_then(|(terms, ..)| terms.find_coupon(name.coupon_date?));
-                name.coupon_date == Some(recorded.record.coupon.date)
+                name.coupon_date.unwrap_or(coupon.terms.maturity_date) == coupon.date
                     || announced.map_or(recorded.names.contains(name), |announced| {
-                        announced.covers_coupon(&recorded.record.coupon)
+                        announced.covers_coupon(&coupon) || is_prolonged(&announced)
                     })
             },
         )

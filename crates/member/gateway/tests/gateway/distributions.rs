@@ -830,6 +830,70 @@ fn pay_an_announced_coupon_whose_date_and_frequency_are_corrected() {
     check_dealer_cash(&mut fixture, [(5 * COUPON_PER_MILLION * 77 + 46) / 92; 2]);
 }
 
+/// Sets the first period of a bond with regular later ones.
+fn set_first_period(fixture: &mut Fixture, issue_date: &str, coupon_date: &str) {
+    correct_bond(fixture, |bond| {
+        (bond.issue_date, bond.first_coupon_date) = (issue_date.parse().unwrap(), coupon_date.parse().ok());
+        bond.maturity_date = coupon_date.replace("2027", "2034").parse().unwrap();
+    });
+}
+
+#[test]
+fn pay_an_announced_short_first_coupon_whose_period_a_correction_triples() {
+    for (issue_date, day_count) in [("2027-01-25", 21), ("2027-01-20", 26)] {
+        let mut fixture = create_fixture(1);
+        set_first_period(&mut fixture, "2027-01-25", "2027-02-01");
+        announce_dated_coupon(&mut fixture, "2027-02-01");
+        set_first_period(&mut fixture, issue_date, COUPON_DATE);
+        roll_date(&mut fixture, COUPON_DATE);
+
+        check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * day_count + 92) / 184; 2]);
+    }
+}
+
+#[test]
+fn pay_only_the_announced_one_of_two_periods_that_were_each_the_first() {
+    for (coupon_date, day_count) in [("2027-02-01", 7), (COUPON_DATE, 14)] {
+        let mut fixture = create_fixture(1);
+        set_first_period(&mut fixture, "2027-01-25", "2027-02-01");
+        if coupon_date != COUPON_DATE {
+            announce_dated_coupon(&mut fixture, coupon_date);
+        }
+        roll_date(&mut fixture, "2027-02-01");
+        set_first_period(&mut fixture, "2027-02-01", COUPON_DATE);
+        announce_dated_coupon(&mut fixture, coupon_date);
+        roll_date(&mut fixture, COUPON_DATE);
+
+        check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * day_count + 92) / 184; 2]);
+    }
+}
+
+#[test]
+fn pay_an_announced_short_coupon_of_a_seasoned_bond_whose_maturity_moves() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| {
+        (bond.issue_date, bond.maturity_date) =
+            ("2026-01-25".parse().unwrap(), "2027-02-01".parse().unwrap());
+        bond.first_coupon_date = "2026-07-25".parse().ok();
+    });
+    announce_dated_coupon(&mut fixture, "2027-02-01");
+    correct_bond(&mut fixture, |bond| bond.maturity_date = COUPON_DATE.parse().unwrap());
+    roll_date(&mut fixture, COUPON_DATE);
+
+    check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * 21 + 90) / 181; 2]);
+}
+
+#[test]
+fn redeem_a_bond_with_a_last_coupon_that_a_correction_has_appended() {
+    let mut fixture = create_fixture(1);
+    correct_bond(&mut fixture, |bond| bond.maturity_date = COUPON_DATE.parse().unwrap());
+    announce_dated_coupon(&mut fixture, "");
+    correct_bond(&mut fixture, add_short_last_period);
+    [COUPON_DATE, "2027-02-22"].into_iter().for_each(|date| roll_date(&mut fixture, date));
+
+    check_dealer_cash(&mut fixture, [10 * (MILLION + COUPON_PER_MILLION) + compute_last_coupon(10); 2]);
+}
+
 #[test]
 fn redeem_a_bond_that_a_correction_has_matured_with_its_last_coupon() {
     let mut fixture = create_fixture(1);
