@@ -265,6 +265,20 @@ fn report_a_signed_quote_that_never_reached_the_venue_as_late() {
 }
 
 #[test]
+fn report_each_signed_quote_as_late_or_expired_if_only_heartbeats_reach_the_venue() {
+    let mut fixture = Fixture::with_instruction_nodes(11).fund_members();
+    crate::late_quotes::hold_venue_messages(&mut fixture, DEALERS[1]);
+
+    check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
+
+    assert_eq!(fixture.get_balance(DEALERS[1], BOND_ID), [10 * MILLION, 0, 0, 0]);
+    fixture.run_for(10_000);
+    assert_eq!(list_requests(&fixture, DEALERS[1]).len(), 3);
+    let expected_states = [QuoteState::Expired, QuoteState::Expired, QuoteState::Late];
+    assert_eq!(fixture.list_quote_states(DEALERS[1]), expected_states);
+}
+
+#[test]
 fn ask_a_restarted_dealer_for_no_request_that_it_has_traded() {
     let mut fixture = Fixture::with_instruction_nodes(12).fund_members();
     let (split, funding) = fixture.create_unsubmitted_split(2 * MILLION);

@@ -243,7 +243,9 @@ fn refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_
             _ => None,
         }));
     assert!(!refusals.is_empty());
-    assert!(refusals.iter().all(|(nullifier, attempt)| !refusals.contains(&(*nullifier, attempt + 1))));
+    for (nullifier, attempt) in &refusals {
+        assert!(refusals.iter().all(|other| other.0 != *nullifier || other.1 == *attempt), "{refusals:?}");
+    }
 }
 
 #[test]
