@@ -246,3 +246,29 @@ fn return_to_no_ended_day_after_a_change_of_the_time_zone() {
         assert_eq!([&result["trade_count"], &result["has_day_ended"]], [&json!(0), &json!(true)], "{date}");
     }
 }
+
+#[test]
+fn stop_at_an_outage_of_the_decision_nodes_and_resume_with_all_terms() {
+    let test = TestNetwork::start();
+    ["first", "second"].iter().for_each(|id| test.submit_order(id, &format!("{BOND} --quantity 1000")));
+    let feed = test.read_feed("");
+    let options = format!("--allow-missing-terms --after {}", feed[0]["cursor"].as_str().unwrap());
+
+    for (down_count, error) in
+        [(5, "decision nodes of venue 0 have answered"), (7, "has granted a capability")]
+    {
+        (0..down_count).for_each(|index| test.network.kill_node(&format!("decision-0-{index}")).unwrap());
+        let arguments = format!("drop-copy feed {SOURCE} {options} --timeout 15");
+        let output = test.create_command(&arguments).output().unwrap();
+
+        assert_eq!(
+            (output.status.code(), String::from_utf8(output.stdout).unwrap()),
+            (Some(1), String::new())
+        );
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(message.contains(error), "{message}");
+    }
+
+    test.restart_nodes(0..7, None);
+    assert_eq!(test.read_feed(&options), feed[1..]);
+}

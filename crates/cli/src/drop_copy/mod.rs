@@ -242,8 +242,8 @@ impl TradeSource {
                 }
                 None => ensure!(
                     self.arguments.allow_missing_terms,
-                    "fewer than three decision nodes have supplied the terms of trade {}. They are down, or did not record \
-                     it; --allow-missing-terms reports it without them",
+                    "fewer than three decision nodes have supplied the terms of trade {}. --allow-missing-terms reports it \
+                     without them",
                     trade.nullifier
                 ),
             }

@@ -14,7 +14,7 @@ use vireo_crypto::{Digest, PublicKey, SignatureBatch, SigningKey};
 use vireo_decision::drop_copy::{DropCopyRequest, PERIOD_MS, TermsRequest, TermsResponse, TradeTerms};
 use vireo_protocol::{
     Configuration, VenueId,
-    limits::{DECISION_FAULT_BOUND, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
+    limits::{DECISION_FAULT_BOUND, DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
     rpc::{ReadCapability, ReadScope},
     wire::Envelope,
 };
@@ -128,6 +128,8 @@ impl TermsReader {
     }
 
     /// Returns the terms that the nodes confirm within the timeout, of trades that the ledger accepted in `last_period`.
+    ///
+    /// It omits a trade only if a quorum has answered, since nodes that are down may have its terms.
     pub async fn read_terms(
         &mut self,
         configuration: &Configuration,
@@ -182,6 +184,14 @@ impl TermsReader {
                 _ => {}
             }
         }
+        let answer_count = period_counts.iter().filter(|count| **count > max_offset).count();
+        ensure!(
+            tally.copies.is_empty() || answer_count >= DECISION_QUORUM,
+            "only {answer_count} decision nodes of venue {} have answered within {:?}, expected at least \
+             {DECISION_QUORUM}",
+            self.venue,
+            self.timeout
+        );
         Ok(tally.confirmed)
     }
 }
