@@ -21,6 +21,9 @@ use crate::{
     output::{InvalidArgument, check_absent, print_text},
 };
 
+/// How long a command that needs no quorum of settlement nodes waits for one.
+const CHANGES_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct NetworkArguments {
     /// The network's directory, with its genesis.json, market.json and endpoints.json
@@ -130,6 +133,16 @@ impl NetworkFiles {
         ledger.read_latest_header().await?;
         self.configuration = ledger.get_configuration().clone();
         Ok(ledger)
+    }
+
+    /// Adds the changes that any settlement node reports to `configuration`. It also works without a quorum.
+    pub async fn read_reported_changes(&mut self) -> Result<()> {
+        let (addresses, timeout) = (self.endpoints.create_address_book(), self.timeout.min(CHANGES_TIMEOUT));
+        let mut ledger = LedgerReader::start(self.configuration.clone(), addresses, timeout).await?;
+        // Each change is certified, so only the header needs a quorum.
+        drop(ledger.read_latest_header().await);
+        self.configuration = ledger.get_configuration().clone();
+        Ok(())
     }
 
     pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {

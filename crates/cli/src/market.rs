@@ -114,7 +114,7 @@ pub fn create_publisher(network: &NetworkFiles) -> Publisher<'_> {
 }
 
 async fn publish_prices(arguments: PublishArguments) -> Result<()> {
-    let (network, options) = (arguments.network.load_network()?, &arguments.table_options);
+    let (mut network, options) = (arguments.network.load_network()?, &arguments.table_options);
     let market = network.load_market()?;
     let expected_key = market
         .price_publisher
@@ -126,6 +126,7 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             InvalidArgument::new("--key", format!("the market's price publisher is {expected_key}")).into()
         );
     }
+    network.read_reported_changes().await?;
     let load_changes = |market: &Market| {
         let prices =
             arguments.prices.as_ref().map(|path| load_reference_prices(path, market, options)).transpose()?;

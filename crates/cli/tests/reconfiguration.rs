@@ -181,6 +181,7 @@ fn replace_a_settlement_node_under_load() {
 
     // A member and an auditor that have not heard of the change follow it by themselves.
     fs::remove_file(test.get_path("net/changes.json")).unwrap();
+    wait_until(|| test.read_json("history status", 0)[3]["is_responsive"] == true);
     let last_order = test.select_last_settled_order();
     let balances = test.read_file("output/balances.csv");
     let mut holders =

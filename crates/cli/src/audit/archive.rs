@@ -178,7 +178,7 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
 }
 
 pub fn print_status(StatusArguments { network, format }: StatusArguments) -> Result<()> {
-    let statuses = read_statuses(&network.load_network()?)?;
+    let statuses = read_statuses(&mut network.load_network()?)?;
     let (mut rows, mut lines) =
         (Vec::new(), vec!["node   certified  receipts to   proofs to   pruned to".to_owned()]);
     for (index, status) in statuses.into_iter().enumerate() {

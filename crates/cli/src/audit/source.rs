@@ -102,8 +102,9 @@ fn create_runtime() -> Result<Runtime> {
 }
 
 /// Asks each node what it holds, which needs no key.
-pub fn read_statuses(network: &NetworkFiles) -> Result<[Option<HistoryStatus>; SETTLEMENT_NODE_COUNT]> {
+pub fn read_statuses(network: &mut NetworkFiles) -> Result<[Option<HistoryStatus>; SETTLEMENT_NODE_COUNT]> {
     let runtime = create_runtime()?;
+    runtime.block_on(network.read_reported_changes())?;
     Ok(connect_client(&runtime, network, None)?.read_statuses()?)
 }
 

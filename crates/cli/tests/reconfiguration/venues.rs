@@ -140,4 +140,9 @@ fn add_a_venue_and_retire_the_others_under_load() {
     assert_eq!(test.run_vireo(&format!("{withdraw} --id first --amount 1000")), outcome);
     test.check_error(&format!("{withdraw} --id first --amount 999"), 1, "another amount");
     test.check_error(&format!("{withdraw} --id second --amount 1000000000000"), 1, "too little available");
+
+    // A price publisher that has not heard of the changes reaches the new venue.
+    fs::remove_file(test.get_path("net/changes.json")).unwrap();
+    fs::write(test.get_path("currencies.csv"), "currency,reference_value\nUSD,1\n").unwrap();
+    test.run_vireo("market publish-prices --currencies currencies.csv");
 }

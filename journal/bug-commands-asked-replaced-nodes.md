@@ -1,0 +1,15 @@
+# `publish-prices` and `history status` asked replaced nodes
+
+**Found by** an independent model tester of the operator's tools, from the code. A developer reproduced both on real processes.
+
+**Symptom.** In a directory without the latest changes, `history status` showed `no answer` for a working replacement, and a publication reached no decision node of the only active venue.
+
+**Cause.** Both took the committees from the directory's saved changes.
+
+**Fix.** They first read the changes from the settlement nodes. Each change is certified, so one node suffices.
+
+**Rejected.** Requiring 11 nodes, as other commands do. Both must keep working in a halt.
+
+**Cost.** One more exchange, which takes 5 s without 11 settlement nodes.
+
+**Tests.** `replace_a_settlement_node_under_load` and `add_a_venue_and_retire_the_others_under_load`, after they delete `changes.json`.
