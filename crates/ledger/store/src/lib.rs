@@ -36,4 +36,5 @@ pub use query::MAX_RESULT_BYTES;
 pub use reader::StoreReader;
 pub use snapshot::{MAX_ROWS_PER_CHUNK, SnapshotChunk, SnapshotExport, SnapshotImport};
 pub use store::{Store, StoreOptions};
+pub use tables::verify_tables;
 pub use vireo_ledger_rules::{BlockInput, ClaimStatus, ClaimSummary};

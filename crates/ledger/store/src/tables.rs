@@ -7,7 +7,14 @@
 //! atomic and durable. The permanent tree goes first, so a crash leaves it ahead at worst, and replaying the log
 //! then adds the same rows again. `journal/state-storage.md` has the measurements behind the settings.
 
-use std::{collections::BTreeMap, fs, io, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    ops::RangeInclusive,
+    os::unix::fs::symlink,
+    path::{self, Path, PathBuf},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::{
@@ -23,6 +30,7 @@ use lsm_tree::{
 use parking_lot::{Mutex, MutexGuard};
 use vireo_protocol::{Nullifier, wire::encode};
 use vireo_runtime::{create_private_directory, sync_directory};
+use walkdir::WalkDir;
 
 use crate::error::{Result, StoreError, decode};
 
@@ -175,13 +183,45 @@ fn verify_version_file(directory: &Path) -> Result<()> {
         result => result.map_err(|source| StoreError::Io { path: path.clone(), source })?,
     };
     let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&path.to_string_lossy(), &bytes)?;
-    let path = directory.join(format!("v{version}"));
+    verify_checksum(directory.join(format!("v{version}")), checksum)
+}
+
+fn verify_checksum(path: PathBuf, checksum: u128) -> Result<()> {
     let mut hasher = ChecksummedWriter::new(io::sink());
     match fs::File::open(&path).and_then(|mut file| io::copy(&mut file, &mut hasher)) {
         Ok(_) if hasher.checksum().into_u128() == checksum => Ok(()),
         Ok(_) => Err(StoreError::Corrupt(format!("{} does not match its checksum", path.display()))),
         Err(source) => Err(StoreError::Io { path, source }),
     }
+}
+
+/// Checks every table of the store's tables in `directory` against its checksum, and changes no file.
+///
+/// Opening a tree deletes its unlisted files, so it opens a temporary directory of links.
+pub fn verify_tables(directory: &Path) -> Result<()> {
+    let create_links = || {
+        let (source, links) = (path::absolute(directory)?, tempfile::tempdir()?);
+        for entry in WalkDir::new(&source).min_depth(1).follow_links(true) {
+            let entry = entry?;
+            let link = links.path().join(entry.path().strip_prefix(&source).expect("it is below source"));
+            if entry.file_type().is_dir() { fs::create_dir(link)? } else { symlink(entry.path(), link)? }
+        }
+        io::Result::Ok(links)
+    };
+    let links = create_links().map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
+    for settings in [LIVE_SETTINGS, PERMANENT_SETTINGS] {
+        let tree_directory = directory.join(settings.directory_name);
+        // The store rebuilds such a tree from its log.
+        if !tree_directory.join(CURRENT_VERSION_FILE).exists() {
+            continue;
+        }
+        verify_version_file(&tree_directory)?;
+        for table in Tree::open(links.path(), &settings)?.tree.current_version().iter_tables() {
+            let path = tree_directory.join("tables").join(table.id().to_string());
+            verify_checksum(path, table.checksum().into_u128())?;
+        }
+    }
+    Ok(())
 }
 
 #[derive(Clone)]

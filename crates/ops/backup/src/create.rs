@@ -139,6 +139,16 @@ impl Copier<'_> {
     }
 }
 
+/// Verifies any tables in `data_directory`. An error names those in `origin_directory`.
+pub(crate) fn check_tables(data_directory: &Path, origin_directory: &Path) -> Result<()> {
+    let directory = data_directory.join(TABLES_PATH);
+    if !directory.is_dir() {
+        return Ok(());
+    }
+    vireo_store::verify_tables(&directory)
+        .map_err(|source| BackupError::DamagedTables { path: origin_directory.join(TABLES_PATH), source })
+}
+
 fn open_if_present(path: &Path) -> Result<Option<File>> {
     match File::open(path) {
         // A node deletes its files, but a link without a target is data that cannot be reached.
@@ -180,6 +190,7 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
     };
     if tables_directory.is_dir() {
         copier.copy_tables(&tables_directory)?;
+        check_tables(&copier.destination, &source)?;
     }
     copier.excluded_paths.push(tables_directory);
     // A node prunes an entry of its log once an archive has it, so the archives are copied after the log.

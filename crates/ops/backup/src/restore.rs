@@ -13,6 +13,7 @@ use vireo_runtime::{
 
 use crate::{
     BackupFile, Manifest,
+    create::check_tables,
     error::{BackupError, Result},
     manifest::DATA_DIRECTORY,
 };
@@ -20,7 +21,7 @@ use crate::{
 /// Within the data directory, which may be a file system of its own.
 const STAGING_DIRECTORY: &str = ".restore";
 
-/// Checks the signature of the backup in `directory`, and the size and digest of every file.
+/// Checks the signature of the backup in `directory`, the size and digest of every file, and the checksums of its tables.
 pub fn verify_backup(directory: &Path) -> Result<Manifest> {
     let (manifest, data_directory) = (Manifest::read(directory)?, directory.join(DATA_DIRECTORY));
     for file in &manifest.files {
@@ -28,6 +29,7 @@ pub fn verify_backup(directory: &Path) -> Result<Manifest> {
             return Err(BackupError::Damaged(data_directory.join(&file.path)));
         }
     }
+    check_tables(&data_directory, &data_directory)?;
     Ok(manifest)
 }
 

@@ -7,11 +7,12 @@ use std::{
     thread,
 };
 
-use vireo_backup::{BackupError, StagedRestore, create_backup, export_keys, import_keys};
+use vireo_backup::{BackupError, StagedRestore, create_backup, export_keys, import_keys, verify_backup};
 use vireo_crypto::Secret;
-use vireo_protocol::{Configuration, Parameters};
+use vireo_protocol::{Configuration, Nullifier, Parameters};
 use vireo_prover::testing::create_genesis_spec;
 use vireo_runtime::{Log, LogError, LogOptions, NodeConfig, write_json, write_key_file};
+use vireo_store::Store;
 
 const RETAINED_ENTRY_COUNT: u64 = 20;
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 4 << 10, first_recovered_position: None };
@@ -177,4 +178,27 @@ fn copy_no_key_file_through_a_link() {
     let manifest = create_backup(&config, &directory.path().join("backup")).unwrap();
     let paths = Vec::from_iter(manifest.files.iter().map(|file| file.path.as_path()));
     assert_eq!(paths, [Path::new("log/0000000000.segment")]);
+}
+
+#[test]
+fn refuse_to_back_up_a_damaged_table() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_config(directory.path());
+    let (mut log, _) = open_log(&config.data_directory);
+    log.append(b"entry", 0).and_then(|_| log.sync()).unwrap();
+    let ledger_directory = config.data_directory.join("ledger");
+    let (mut store, _) = Store::open(&ledger_directory, config.load_configuration().unwrap()).unwrap();
+    store.load_nullifiers((0..=u8::MAX).map(|byte| Nullifier([byte; 32]))).unwrap();
+    create_backup(&config, &directory.path().join("intact")).unwrap();
+    verify_backup(&directory.path().join("intact")).unwrap();
+    let mut entries = std::fs::read_dir(ledger_directory.join("tables/permanent/tables")).unwrap();
+    let path = entries.next().unwrap().unwrap().path();
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+
+    let result = create_backup(&config, &directory.path().join("damaged"));
+
+    assert!(matches!(result, Err(BackupError::DamagedTables { .. })), "the damage is not detected");
+    assert!(!directory.path().join("damaged").exists());
 }

@@ -9,7 +9,7 @@ use vireo_crypto::hash;
 use vireo_protocol::Parameters;
 use vireo_prover::testing::create_genesis_spec;
 use vireo_runtime::{Log, LogEntry, LogError, LogOptions, LogPosition};
-use vireo_store::{LedgerLogEntry, Store, StoreError, StoreOptions};
+use vireo_store::{LedgerLogEntry, Store, StoreError, StoreOptions, verify_tables};
 
 use crate::model::{Model, SMALL_OPTIONS, list_paths};
 
@@ -314,4 +314,25 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
         531 bb46e70fc79b7c28
     "#]]
     .assert_eq(&(summaries.join("\n") + "\n"));
+}
+
+#[test]
+fn find_damage_to_any_table_without_a_change_of_the_files() {
+    let model = Model::new(1, 120);
+    let directory = create_store_directory(&model, SMALL_OPTIONS);
+    let tables_directory = directory.path().join("tables");
+    let paths =
+        ["live/tables", "permanent/tables"].map(|name| list_paths(&tables_directory.join(name))).concat();
+    let unlisted_path = tables_directory.join("live/tables/99999");
+    fs::write(&unlisted_path, "an unfinished table").unwrap();
+
+    assert!(paths.len() > 2);
+    for path in paths {
+        verify_tables(&tables_directory).unwrap();
+        let original = fs::read(&path).unwrap();
+        flip_middle_byte(&path);
+        assert!(verify_tables(&tables_directory).is_err(), "damage to {} is not detected", path.display());
+        fs::write(path, original).unwrap();
+    }
+    assert!(unlisted_path.exists());
 }
