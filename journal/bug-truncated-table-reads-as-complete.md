@@ -10,3 +10,6 @@ write none.
 **Cost.** None.
 
 **Test.** `refuse_a_file_that_is_truncated_inside_its_last_cell` is expected to fail.
+
+**The product's own files.** Statements and drop copies were already renamed into place once synced. `workload generate` wrote its scenario first, so an interrupted run left a workload that
+loaded without its last rows. It now deletes the scenario first and writes it last (`load_no_workload_whose_writing_was_interrupted`). A replay streams `trades.csv`, and writes `summary.json` last.

@@ -29,10 +29,14 @@ pub struct WriteError {
 
 impl Workload {
     /// Writes all files into `directory`, which is created if it is missing. Existing files are replaced.
+    ///
+    /// A truncated CSV file can look complete, so the scenario, without which nothing loads, is absent until the end.
     pub fn write(&self, directory: &Path) -> Result<(), WriteError> {
         write_path(directory.to_owned(), |path| fs::create_dir_all(path))?;
-        write_path(directory.join(scenario::FILE_NAME), |path| {
-            fs::write(path, toml::to_string(&self.scenario).map_err(io::Error::other)?)
+        let scenario_path = directory.join(scenario::FILE_NAME);
+        write_path(scenario_path.clone(), |path| match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| File::open(directory)?.sync_all()),
         })?;
         write_table(directory.join(MEMBERS_FILE), &MEMBER_COLUMNS, &self.members, |writer, member| {
             writer.write_record([member.id.as_str(), member.role.get_keyword()])
@@ -60,6 +64,12 @@ impl Workload {
         })?;
         write_table(directory.join(QUOTES_FILE), &QUOTE_COLUMNS, &self.orders, |writer, order| {
             self.write_quotes(writer, order)
+        })?;
+        write_path(scenario_path, |path| {
+            let temporary_path = path.with_extension("tmp");
+            fs::write(&temporary_path, toml::to_string(&self.scenario).map_err(io::Error::other)?)?;
+            File::open(&temporary_path)?.sync_all()?;
+            fs::rename(temporary_path, path)
         })
     }
 
@@ -132,7 +142,8 @@ fn write_table<T>(
         let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
         writer.write_record(columns.iter().map(|column| column.name))?;
         items.iter().try_for_each(|item| write_item(&mut writer, item))?;
-        writer.flush()
+        writer.flush()?;
+        writer.get_ref().sync_all()
     })
 }
 

@@ -157,3 +157,19 @@ fn refuse_options_out_of_range() {
         );
     }
 }
+
+#[test]
+fn load_no_workload_whose_writing_was_interrupted() {
+    let (workload, directory) = (generate_workload(&create_options()).unwrap(), tempfile::tempdir().unwrap());
+    workload.write(directory.path()).unwrap();
+    let path = directory.path().join("quotes.csv");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+
+    assert!(workload.write(directory.path()).is_err());
+
+    // As if the write had failed before the last row.
+    let rows = text.trim_end().rsplit_once('\n').unwrap().0;
+    std::fs::remove_dir(&path).and_then(|()| std::fs::write(&path, rows)).unwrap();
+    assert!(Workload::load(directory.path()).is_err(), "a truncated workload is loaded");
+}
