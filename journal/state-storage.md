@@ -154,3 +154,9 @@ of tables, 16 nodes and 4 million trades come to 46 to 49 GB, by arithmetic. The
 blocks that copy from it unreadable on that node.
 
 At 4 million trades the benchmark peaked at 397 MB, 15 MB more than at 2 million, and restarted in 0.3 s.
+
+## Power loss during a compaction
+
+A model tester listed this as untried. A trace of a compaction's system calls, and lsm-tree 3.1.14's source, show this sequence: the new tables and their directory are synced, then the new version file and its
+directory, then `current` is synced, renamed and its directory synced. Only then are the old version files and tables deleted. At every instant `current` therefore names complete tables, and a start deletes the
+unlisted ones. No power was cut.

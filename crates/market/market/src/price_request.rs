@@ -43,6 +43,12 @@ pub enum PriceContent {
         request_id: Digest,
         offer: Option<PriceOffer>,
     },
+    /// The dealer has the request, and may answer it for `remaining_ms` more.
+    Pending {
+        tag_digest: Digest,
+        request_id: Digest,
+        remaining_ms: u64,
+    },
 }
 
 /// From one member's account to another's, through one decision node.

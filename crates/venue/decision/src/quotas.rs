@@ -44,7 +44,8 @@ const MINOR_SHARE_RATIO: usize = 4;
 pub(crate) struct WorkQuotas {
     work: Budgets<PublicKey>,
     /// By sender, and for answers also by the recipient's gateway, since all gateways' requests decide their number.
-    price_messages: Budgets<(PublicKey, Option<PublicKey>)>,
+    /// The last part marks `Pending`, which must not displace the answers.
+    price_messages: Budgets<(PublicKey, Option<PublicKey>, bool)>,
 }
 
 impl WorkQuotas {
@@ -64,7 +65,11 @@ impl WorkQuotas {
         recipient: PublicKey,
         content: &PriceContent,
     ) -> bool {
-        let key = (sender, matches!(content, PriceContent::Answer { .. }).then_some(recipient));
+        let key = match content {
+            PriceContent::Request(_) => (sender, None, false),
+            PriceContent::Answer { .. } => (sender, Some(recipient), false),
+            PriceContent::Pending { .. } => (sender, Some(recipient), true),
+        };
         self.price_messages.try_spend_tokens(now_ms, key, PRICE_BUDGET, 1)
     }
 

@@ -28,6 +28,8 @@ const MAX_REQUESTS: usize = 65_536;
 const MAX_PAIR_REQUESTS: usize = 1_024;
 /// How long beyond the quote timeout a price lasts if neither it nor the dealer's controls state a lifetime.
 const DEFAULT_LIFETIME_MARGIN_MS: u64 = 4_000;
+/// How much later than the core a front end starts the quote timeout of an event.
+const EVENT_DELAY_MS: u64 = 100;
 /// Past this budget, a request that is repeated or not admitted gets no answer.
 const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 60_000 };
 
@@ -45,6 +47,8 @@ struct ReceivedRequest {
     stated_lifetime_ms: Option<u64>,
     /// Whether an attempt of the client's order has been answered with `offer`.
     is_accepted: bool,
+    /// The local time from which an answer is late. It counts from the event, so no relay shortens it.
+    late_ms: u64,
     /// The ledger time at which the request is forgotten.
     removal_ms: u64,
 }
@@ -96,14 +100,23 @@ fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineRe
 
 impl ReceivedRequest {
     fn send_answer(&self, context: &mut Context, (relay, request_id): (PublicKey, Digest)) {
+        let tag_digest = self.request.tag_digest;
         let offer = match self.state {
             Some(QuoteState::Sent) => {
                 is_relay_trusted(context, self.pair.0, &relay).then(|| self.offer.clone())
             }
             Some(QuoteState::Declined(_) | QuoteState::Matched) => None,
+            None if context.now_ms < self.late_ms => {
+                let content = PriceContent::Pending {
+                    tag_digest,
+                    request_id,
+                    remaining_ms: self.late_ms - context.now_ms,
+                };
+                return send_content(context, self.pair, content, relay);
+            }
             _ => return,
         };
-        let content = PriceContent::Answer { tag_digest: self.request.tag_digest, request_id, offer };
+        let content = PriceContent::Answer { tag_digest, request_id, offer };
         send_content(context, self.pair, content, relay);
     }
 
@@ -164,7 +177,7 @@ impl Prices {
                 PriceOffer { prices, expiry_ms: ledger_time_ms + lifetime_ms.min(MAX_PRICE_LIFETIME_MS) };
             received.state = Some(match reason {
                 Some(reason) => QuoteState::Declined(reason),
-                None if ledger_time_ms >= received.request.deadline_ms => QuoteState::Late,
+                None if context.now_ms >= received.late_ms => QuoteState::Late,
                 None => {
                     self.removals.remove(&(received.removal_ms, request_id));
                     received.removal_ms = received.offer.expiry_ms.max(received.request.deadline_ms);
@@ -337,8 +350,8 @@ impl Dealers {
             is_price_request: true,
         };
         context.emit_event(dealer, EventKind::Request(event), None);
-        let (removal_ms, offer) =
-            (request.deadline_ms + EXPIRY_TOLERANCE_MS, PriceOffer { prices: Vec::new(), expiry_ms: 0 });
+        let (removal_ms, offer) = (max_deadline_ms, PriceOffer { prices: Vec::new(), expiry_ms: 0 });
+        let remaining_ms = request.deadline_ms.saturating_sub(context.estimate_ledger_time_ms());
         removals.insert((removal_ms, request_id));
         request_ids.entry(pair).or_default().insert(tag_digest, request_id);
         requests.insert(
@@ -352,9 +365,14 @@ impl Dealers {
                 offer,
                 stated_lifetime_ms: None,
                 is_accepted: false,
+                late_ms: now_ms + context.market.quote_timeout_ms + EVENT_DELAY_MS,
                 removal_ms,
             },
         );
+        // A prompt request is confirmed only through its next relay, so a prompt answer is its only message.
+        if remaining_ms <= context.market.quote_timeout_ms * 3 / 4 {
+            requests[&request_id].send_answer(context, (relay, request_id));
+        }
     }
 
     /// Quotes for the new attempt `digest` at the price that it accepts. Returns `false` if it accepts no valid price.

@@ -243,7 +243,7 @@ impl GatewayCore {
                     (Some(dealer), PriceContent::Request(_)) => {
                         dealers.handle_price_request(context, envelope.peer, sender.venue, dealer, message)
                     }
-                    (Some(client), PriceContent::Answer { .. }) => {
+                    (Some(client), PriceContent::Answer { .. } | PriceContent::Pending { .. }) => {
                         orders.price_requests.handle_answer(context, sender, client, message)
                     }
                     (None, _) => {}

@@ -29,6 +29,10 @@ const RETENTION_MS: u64 = MAX_PRICE_LIFETIME_MS + 10_000;
 /// The relays that a request tries within the quote timeout: three members of one venue, which include a correct
 /// one, and then a member of the next venue.
 const RELAY_COUNT: usize = 4;
+/// How much longer than its `Pending` message an answer may take.
+const ANSWER_DELAY_MS: u64 = 100;
+/// No request waits beyond the quote timeout once a price that it has obtained is valid for only this long.
+const MIN_VALIDITY_MS: u64 = 1_000;
 /// A token is one dealer of one request. The rest of a relay's budget is for the answers of hosted dealers.
 const GATEWAY_BUDGET: Budget =
     Budget { capacity: MAX_RELAYED_PRICE_MESSAGES * 3 / 4, period_ms: PRICE_RELAY_PERIOD_MS };
@@ -44,6 +48,8 @@ struct AskedDealer {
     account: PublicKey,
     /// The venue that relayed the answer, and the offer unless the dealer declined.
     answer: Option<(VenueId, Option<PriceOffer>)>,
+    /// The local time by which its answer arrives, once its gateway has confirmed the request.
+    pending_until_ms: Option<u64>,
 }
 
 struct OwnRequest {
@@ -55,6 +61,8 @@ struct OwnRequest {
     callers: BTreeSet<Caller>,
     /// The request's entry in the timers. `None` until it is started.
     due_ms: Option<u64>,
+    /// The local time at which the quote timeout ends, if no relay delays the request.
+    timeout_ms: u64,
 }
 
 /// Paces one member's requests, so that a backlog delays the start of their quote timeouts instead of using them up.
@@ -137,11 +145,19 @@ impl OwnRequest {
             .filter_map(|account| {
                 Some((
                     market.get_member_by_account(&account)?.id.clone(),
-                    AskedDealer { account, answer: None },
+                    AskedDealer { account, answer: None, pending_until_ms: None },
                 ))
             })
             .collect();
-        Self { order, request, dealers, relays: Some(relays), callers: BTreeSet::new(), due_ms: None }
+        Self {
+            order,
+            request,
+            dealers,
+            relays: Some(relays),
+            callers: BTreeSet::new(),
+            due_ms: None,
+            timeout_ms: 0,
+        }
     }
 
     fn create_message(&self, sender: PublicKey, recipient: PublicKey) -> PriceMessage {
@@ -150,6 +166,17 @@ impl OwnRequest {
 
     fn list_unanswered_dealers(&self) -> impl Iterator<Item = PublicKey> {
         self.dealers.values().filter(|dealer| dealer.answer.is_none()).map(|dealer| dealer.account)
+    }
+
+    /// Returns how much longer to wait for the dealers that have confirmed the request and not answered it.
+    fn compute_remaining_wait_ms(&self, context: &Context) -> u64 {
+        let unanswered_dealers = self.dealers.values().filter(|dealer| dealer.answer.is_none());
+        let end_ms = unanswered_dealers.filter_map(|dealer| dealer.pending_until_ms).max().unwrap_or(0);
+        let offers = self.dealers.keys().filter_map(|dealer| self.find_offer(dealer));
+        (offers.map(|(_, offer)| compute_validity_ms(context, offer).saturating_sub(MIN_VALIDITY_MS))).fold(
+            end_ms.min(self.timeout_ms + context.market.quote_timeout_ms).saturating_sub(context.now_ms),
+            u64::min,
+        )
     }
 
     fn find_offer(&self, dealer: &MemberId) -> Option<(VenueId, &PriceOffer)> {
@@ -223,6 +250,8 @@ impl PriceRequests {
                     context.effects.outbox.send(node, &ToVenue::Price(message));
                 }
                 context.now_ms + context.market.quote_timeout_ms.div_ceil(RELAY_COUNT as u64)
+            } else if let wait_ms @ 1.. = own.compute_remaining_wait_ms(context) {
+                context.now_ms + wait_ms
             } else {
                 for caller in std::mem::take(&mut own.callers) {
                     context.send_reply(caller, Ok(own.create_reply(context)));
@@ -246,6 +275,7 @@ impl PriceRequests {
             {
                 let own = self.requests.get_mut(&(account, tag_digest)).expect("a queued request is stored");
                 own.request.deadline_ms = context.estimate_ledger_time_ms() + quote_timeout_ms;
+                own.timeout_ms = context.now_ms + quote_timeout_ms;
                 queue.awaited_answer_count += own.dealers.len();
                 self.timers.insert((*own.due_ms.insert(context.now_ms), (account, tag_digest)));
             }
@@ -261,7 +291,11 @@ impl PriceRequests {
         message: Signed<PriceMessage>,
     ) {
         let (Signed { body, signature }, network_id) = (message, context.configuration.get_network_id());
-        let PriceContent::Answer { tag_digest, request_id, offer } = &body.content else { return };
+        let (PriceContent::Answer { tag_digest, request_id, .. }
+        | PriceContent::Pending { tag_digest, request_id, .. }) = &body.content
+        else {
+            return;
+        };
         let key = (account, *tag_digest);
         let Some(own) = self.requests.get_mut(&key).filter(|own| own.relays.is_some()) else { return };
         let Some(due_ms) = own.due_ms else { return };
@@ -276,11 +310,21 @@ impl PriceRequests {
         {
             return;
         }
+        let offer = match &body.content {
+            PriceContent::Answer { offer, .. } => offer,
+            PriceContent::Pending { remaining_ms, .. } => {
+                let end_ms = remaining_ms.saturating_add(context.now_ms + ANSWER_DELAY_MS);
+                dealer.pending_until_ms = dealer.pending_until_ms.max(Some(end_ms));
+                return;
+            }
+            PriceContent::Request(_) => return,
+        };
         let is_valid =
             |offer: &PriceOffer| offer.prices.len() == own.request.lines.len() && !offer.prices.contains(&0);
         dealer.answer = Some((relay.venue, offer.clone().filter(is_valid)));
         self.queues.entry(account).or_default().awaited_answer_count -= 1;
-        if own.list_unanswered_dealers().next().is_none() {
+        // Past the quote timeout, each answer can end the wait.
+        if own.list_unanswered_dealers().next().is_none() || context.now_ms >= own.timeout_ms {
             self.timers.remove(&(due_ms, key));
             self.timers.insert((*own.due_ms.insert(context.now_ms), key));
         }
@@ -308,7 +352,7 @@ impl PriceRequests {
 }
 
 impl Orders {
-    /// Replies once every dealer has answered, or at the quote timeout.
+    /// Replies once every dealer has answered, or its quote timeout has passed.
     pub fn request_prices(
         &mut self,
         context: &mut Context,

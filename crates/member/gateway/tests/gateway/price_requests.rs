@@ -12,8 +12,8 @@ use vireo_market::{
     Instrument, MarketChange, PriceContent,
     messages::{ToMember, ToVenue},
 };
-use vireo_protocol::{Mode, Side, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, FX_ID};
+use vireo_protocol::{Mode, Side, Signed, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_keys};
 
 use crate::fixture::*;
 
@@ -391,4 +391,78 @@ fn decline_a_price_whose_venue_the_dealer_has_excluded_since_the_request() {
     let reply = fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None });
 
     assert_eq!(reply, Ok(Reply::Quote(QuoteState::Declined(DeclineReason::Dealer))));
+}
+
+/// Drops the requests that the first `relay_count` relays get.
+fn stop_relays(fixture: &mut Fixture, relay_count: usize) {
+    let mut relays = BTreeSet::new();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_request = *sender == get_gateway(CLIENT) && matches!(envelope.decode(), Ok(ToVenue::Price(_)));
+        if is_request && relays.len() < relay_count {
+            relays.insert(envelope.peer);
+        }
+        !(is_request && relays.contains(&envelope.peer))
+    });
+}
+
+#[test]
+fn show_a_price_from_the_end_of_the_dealers_quote_timeout_although_relays_have_delayed_its_request() {
+    for relay_count in 0..=3 {
+        let (mut fixture, member) = (Fixture::new_funded(13), parse_member(DEALERS[1]));
+        stop_relays(&mut fixture, relay_count);
+        fixture.prices.remove(DEALERS[1]);
+        let order = create_order("a", MILLION, Mode::Proven);
+        let call_id = fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+        let find_request_id = |fixture: &Fixture| {
+            fixture.events.iter().find_map(|event| match &event.kind {
+                EventKind::Request(request) if event.member == member => Some(request.request_id),
+                _ => None,
+            })
+        };
+        fixture.run_until(|fixture| find_request_id(fixture).is_some());
+        fixture.run_for(fixture.network.market.quote_timeout_ms - 100);
+
+        let (request_id, prices) = (find_request_id(&fixture).unwrap(), vec![1 << 40]);
+        let reply =
+            fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None });
+
+        assert_eq!(reply, Ok(Reply::Quote(QuoteState::Sent)), "relay_count {relay_count}");
+        let Ok(Reply::Prices(report)) = fixture.wait_for_reply(call_id) else { panic!("expected prices") };
+        let answers: Vec<_> = report.answers.into_iter().map(|(_, answer)| answer).collect();
+        assert_eq!(count_quotes(&answers), 2, "relay_count {relay_count}");
+    }
+}
+
+#[test]
+fn wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time() {
+    for has_rival_price in [false, true] {
+        let mut fixture = Fixture::new_funded(14);
+        let (network_id, quote_timeout_ms) =
+            (*fixture.network.configuration.get_network_id(), fixture.network.market.quote_timeout_ms);
+        fixture.prices.retain(|dealer, _| has_rival_price && *dealer == DEALERS[0]);
+        let limits = DealerLimits { quote_lifetime_ms: Some(quote_timeout_ms + 1_600), ..Default::default() };
+        fixture
+            .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
+            .unwrap();
+        let keys = derive_test_keys(DEALERS[1]);
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            if let Ok(ToMember::Price(Signed { mut body, .. })) = envelope.decode()
+                && body.sender == keys.get_account()
+                && let PriceContent::Pending { remaining_ms, .. } = &mut body.content
+            {
+                *remaining_ms = u64::MAX;
+                let message = body.into_signed(&network_id, &keys.signing_key);
+                *envelope = Envelope::new(envelope.peer, &ToMember::Price(message));
+            }
+            true
+        });
+        let start_ms = fixture.simulation.get_time_ms();
+
+        let answers = request_prices(&mut fixture, "a");
+
+        let expected_ms = quote_timeout_ms * if has_rival_price { 1 } else { 2 };
+        let duration_ms = fixture.simulation.get_time_ms() - start_ms;
+        assert!((expected_ms..expected_ms + 200).contains(&duration_ms), "duration_ms {duration_ms}");
+        assert_eq!(count_quotes(&answers), usize::from(has_rival_price));
+    }
 }

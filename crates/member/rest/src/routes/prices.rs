@@ -86,7 +86,7 @@ impl PriceRequest {
 /// Ask dealers for prices
 ///
 /// The body is an order without `limit_price`, which is submitted only by `/accept`. Answers once
-/// every dealer has answered, or at the quote timeout.
+/// every dealer has answered, or its quote timeout has passed. A faulty relay can double that time.
 #[utoipa::path(post, path = "/v1/price-requests", tag = "orders", request_body = NewOrder,
     responses(
         (status = 200, description = "Each dealer's answer.", body = PriceRequest),
@@ -102,7 +102,7 @@ pub(super) async fn request_prices(
     let client = caller
         .client
         .clone()
-        .with_call_timeout(Duration::from_millis(market.quote_timeout_ms) + CALL_TIMEOUT);
+        .with_call_timeout(Duration::from_millis(2 * market.quote_timeout_ms) + CALL_TIMEOUT);
     let report = client.request_prices(caller.get_member(), order.parse(&market)?).await?;
     Ok(Json(PriceRequest::new(&caller.get_market(), report)))
 }

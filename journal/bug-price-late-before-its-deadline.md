@@ -1,0 +1,19 @@
+# A price that was given before its stated deadline was late
+
+**Found by** an independent model tester of the clients, with one paused decision node.
+
+**Symptom.** A dealer answered 0.35 s before its event's `deadline`. It got `late` or `sent`, and the client got `unanswered`.
+
+**Cause.** The event's deadline is one quote timeout after the event. The client's gateway counted from its first relay, and each failed relay takes a quarter of that time.
+
+**Fix.** The dealer's gateway judges lateness from the event, and confirms a delayed or repeated request that has no answer yet with the time that remains. The client's gateway waits that long, for at most a second quote timeout.
+A modified dealer could use that wait to let its rivals' prices expire, so it ends while each of those is valid for 1 s more.
+
+**Failed attempt.** Confirming every request doubled the messages of a burst, and a slow client's gateway then missed answers.
+
+**Rejected.** Stating the client's deadline to the dealer would leave it a quarter of the timeout, on a clock that the two gateways only estimate. Three relays at once would show each request to three nodes,
+and cover no other delay.
+
+**Cost.** One more signed message for each such request, in a budget of its own at the relay. A silent dealer delays the reply by 0.2 s more. A rival's short lifetime can still end the extra wait.
+
+**Tests.** `show_a_price_from_the_end_of_the_dealers_quote_timeout_although_relays_have_delayed_its_request` and `wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time`.
