@@ -9,7 +9,7 @@ use crate::{Column, InputError, Source, TableOptions, error::quote_text, table::
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many non-empty rows at the start of the file.
 const MAX_LEADING_ROWS: usize = 100;
-/// A column with one of these names, or whose name starts with `#`, is ignored.
+/// An unknown column with one of these names, or whose name starts with `#`, is ignored.
 const COMMENT_COLUMNS: [&str; 7] =
     ["comment", "comments", "note", "notes", "remark", "remarks", "description"];
 /// A row above the header is a title unless it has the header's width, and this many values. Directly
@@ -99,6 +99,22 @@ impl Header {
              --ignore-column, or start its name with #",
             quote_text(self.names[index].trim()),
             schema.iter().map(|column| column.name).collect::<Vec<_>>().join(", ")
+        );
+        Err(source.create_row_error(self.start_offset, Some(index), message))
+    }
+
+    /// Refuses an optional column that is marked as ignored, since the file has a result with it and another without.
+    pub fn check_ignored_columns(&self, source: &Source, options: &TableOptions) -> Result<(), InputError> {
+        let is_ignored = |&&(column, index): &&(Column, usize)| {
+            !column.is_required
+                && (self.names[index].trim().starts_with('#')
+                    || options.ignored_columns.iter().any(|name| is_same_name(name, column.name)))
+        };
+        let Some(&(column, index)) = self.fields.iter().find(is_ignored) else { return Ok(()) };
+        let message = format!(
+            "the column {} can change the result, so neither # nor --ignore-column ignores it; remove that mark, \
+             or delete the column",
+            column.name
         );
         Err(source.create_row_error(self.start_offset, Some(index), message))
     }

@@ -55,7 +55,7 @@ impl Column {
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TableOptions {
-    /// A column to ignore, or * for every unknown column. Any other unknown column that is not a comment is refused
+    /// An unknown column to ignore, or * for all. Any other unknown column that is not a comment is refused
     #[arg(long = "ignore-column", value_name = "NAME")]
     pub ignored_columns: Vec<String>,
 }
@@ -92,6 +92,7 @@ impl Table {
         let source = Source::read(path, MAX_TABLE_BYTES)?;
         let header = Header::find(&source, schema)?;
         header.check_unknown_columns(&source, schema, options)?;
+        header.check_ignored_columns(&source, options)?;
         header.check_leading_rows(&source, schema)?;
         let ignores_unnamed_columns =
             options.ignored_columns.iter().any(|name| name.is_empty() || name == TableOptions::ANY_COLUMN);

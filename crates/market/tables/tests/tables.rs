@@ -47,6 +47,18 @@ fn ignore_comments_and_the_columns_that_the_user_names() {
 }
 
 #[test]
+fn refuse_to_ignore_an_optional_column_of_the_schema() {
+    for (text, ignored_columns) in
+        [("id,amount,#price\nA,1,2\n", &[][..]), ("id,amount,Price\nA,1,2\n", &["price"])]
+    {
+        let error = read_ids(text, ignored_columns).expect_err(text);
+        assert_eq!((error.line, error.column), (Some(1), Some(3)), "{error}");
+        assert!(error.message.contains("can change the result"), "{error}");
+    }
+    assert_eq!(read_ids("# id,amount,price\nA,1,2\n", &["*"]).unwrap(), ["A"]);
+}
+
+#[test]
 fn refuse_ids_that_do_not_survive_a_spreadsheet() {
     let read_list = |ids: &str| read_ids(&format!("id;amount\n{};1\n", ids.replace('|', ";1\n")), &[]);
     for ids in "2.02701E+15 2,03E+15 1E+15 2027011500000120 000123 1.10 +5 1,234,567 2-Jan Mar-27 1/15/2027"
