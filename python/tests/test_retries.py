@@ -19,13 +19,19 @@ class Server(ThreadingHTTPServer):
 
 
 @contextmanager
-def connect_to_script(create_response):
+def connect_to_script(create_response, paths=None):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if paths is not None:
+                paths.append(self.path)
             status, body = create_response()
             self.send_response(status)
             self.end_headers()
             self.wfile.write(body)
+
+        def do_POST(self):
+            self.do_GET()
 
     with Server(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever).start()
@@ -65,3 +71,24 @@ def test_report_an_unknown_outcome_although_the_last_attempt_had_no_effect():
 
     with pytest.raises(ApiError, match=r"^unavailable: an earlier attempt"):
         retry_operation(raise_error, 60)
+
+
+def format_error(code: str, retry_after_ms: int | None) -> bytes:
+    return json.dumps({"error": {"code": code, "message": "", "retry_after_ms": retry_after_ms}}).encode()
+
+
+def test_halve_a_page_that_exceeds_the_memory_of_the_gateway() -> None:
+    paths: list[str] = []
+    responses = [(429, format_error("overloaded", 1))] * 2 + [(200, EMPTY_PAGE)]
+    with connect_to_script(lambda: responses.pop(0), paths) as client:
+        assert list(client.iterate_orders()) == []
+    assert paths == [f"/v1/orders?limit={limit}" for limit in (1000, 500, 250)]
+
+
+def test_submit_an_order_with_the_tracked_min_height() -> None:
+    paths: list[str] = []
+    with connect_to_script(lambda: (422, format_error("refused", None)), paths) as client:
+        client.min_height = 7
+        with pytest.raises(ApiError, match="refused"):
+            client.submit_order("A1", [])
+    assert paths == ["/v1/orders?min_height=7"]

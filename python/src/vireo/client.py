@@ -147,7 +147,8 @@ class Client:
                 for currency, value in (currency_values or {}).items()
             ],
         }
-        return self._parse_order(self._send_request("POST", "/v1/orders", body))
+        parameters = _omit_none({"min_height": self.min_height or None})
+        return self._parse_order(self._send_request("POST", "/v1/orders", body, parameters))
 
     def request_prices(
         self,
@@ -158,7 +159,7 @@ class Client:
         mode: Mode = "proven",
         reference: str = "",
     ) -> PriceRequest:
-        """Returns each dealer's answer within the quote timeout. Nothing trades without `accept_price`."""
+        """Returns each dealer's answer within its quote timeout. Nothing trades without `accept_price`."""
         body = {
             "order_id": order_id,
             "lines": [line.model_dump() for line in lines],
@@ -357,8 +358,21 @@ class Client:
         return order
 
     def _iterate_items(self, path: str, cursor: str | None = None, **parameters: bool) -> Iterator[object]:
+        limit = _PAGE_LIMIT
+
+        def read_page() -> Any:
+            nonlocal limit
+            query = {"cursor": cursor, "limit": limit, "min_height": self.min_height or None, **parameters}
+            try:
+                return self._send_once("GET", path, None, _omit_none(query))
+            except ApiError as error:
+                # A page of large packages can exceed the member's share of the gateway's memory.
+                if error.code == "overloaded":
+                    limit = max(1, limit // 2)
+                raise
+
         while True:
-            page = self._read(path, cursor=cursor, limit=_PAGE_LIMIT, **parameters)
+            page = retry_operation(read_page, self._retry_timeout_s)
             yield from page["items"]
             if (cursor := page["next_cursor"]) is None:
                 return
@@ -370,25 +384,23 @@ class Client:
     def _send_request(
         self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
     ) -> Any:
-        def send_once() -> Any:
-            try:
-                response = self._http.request(method, path, json=body, params=parameters)
-            except (
-                httpx.NetworkError,
-                httpx.TimeoutException,
-                httpx.RemoteProtocolError,
-                httpx.ProxyError,
-            ) as error:
-                if certificate_error := _find_certificate_error(error):
-                    raise certificate_error from None
-                raise ApiError(
-                    "unavailable", f"cannot reach {self.url}: {error}", RECONNECT_DELAY_MS
-                ) from error
-            if not response.is_success:
-                raise ApiError.from_response(response.status_code, response.content)
-            return response.json()
+        return retry_operation(lambda: self._send_once(method, path, body, parameters), self._retry_timeout_s)
 
-        return retry_operation(send_once, self._retry_timeout_s)
+    def _send_once(self, method: str, path: str, body: object, parameters: dict[str, Any] | None) -> Any:
+        try:
+            response = self._http.request(method, path, json=body, params=parameters)
+        except (
+            httpx.NetworkError,
+            httpx.TimeoutException,
+            httpx.RemoteProtocolError,
+            httpx.ProxyError,
+        ) as error:
+            if certificate_error := _find_certificate_error(error):
+                raise certificate_error from None
+            raise ApiError("unavailable", f"cannot reach {self.url}: {error}", RECONNECT_DELAY_MS) from error
+        if not response.is_success:
+            raise ApiError.from_response(response.status_code, response.content)
+        return response.json()
 
 
 def _find_certificate_error(error: BaseException | None) -> ssl.SSLCertVerificationError | None:
