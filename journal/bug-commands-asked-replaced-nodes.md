@@ -3,10 +3,11 @@
 **Found by** an independent model tester of the operator's tools, from the code. A developer reproduced both on real processes.
 
 **Symptom.** In a directory without the latest changes, `history status` showed `no answer` for a working replacement, and a publication reached no decision node of the only active venue.
+The tester then showed that a retired venue confirms such a publication, so that a restarted gateway never gets it. `issuer top-up-bond` did not know a new venue.
 
 **Cause.** Both took the committees from the directory's saved changes.
 
-**Fix.** They first read the changes from the settlement nodes. Each change is certified, so one node suffices.
+**Fix.** All three first read the changes from the settlement nodes. Each change is certified, so one node suffices.
 
 **Rejected.** Requiring 11 nodes, as other commands do. Both must keep working in a halt.
 

@@ -102,7 +102,10 @@ pub async fn run_command(command: IssuerCommand) -> Result<ExitCode> {
     match command {
         IssuerCommand::Deposit(arguments) => submit_deposits(arguments).await?,
         IssuerCommand::TopUpBond(TopUpArguments { account, amount, operation }) => {
-            let network = operation.network.load_network()?;
+            let mut network = operation.network.load_network()?;
+            if account.starts_with("venue-") {
+                network.read_reported_changes().await?;
+            }
             let account = find_bond_account(&network, &account)?;
             let height =
                 connect_to_issuer(&network).await?.top_up_bond(&operation.id, account, amount).await?;

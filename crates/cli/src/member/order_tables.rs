@@ -3,7 +3,7 @@
 use vireo_gateway::api::{
     ApiError, Failure, NewOrder, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus,
 };
-use vireo_market::{Market, MemberId, find_pair_id, invert_side};
+use vireo_market::{InstrumentId, Market, MemberId, find_pair_id, invert_side};
 use vireo_reports::{
     format_thirty_seconds,
     table::{
@@ -101,10 +101,10 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
 }
 
 /// Returns the cells from `line` to `currency` of the status table.
-fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> Option<[String; 10]> {
+fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> [String; 10] {
     let line = line.convert_to_listed();
-    let instrument = market.get_instrument(&line.instrument)?;
-    Some([
+    let instrument = market.get_instrument(&line.instrument).expect("the market lists every line");
+    [
         line_number.to_string(),
         line.instrument.to_string(),
         line.side.get_keyword().to_owned(),
@@ -115,9 +115,22 @@ fn format_trade_line(line: &TradeLine, line_number: usize, market: &Market) -> O
         instrument.format_accrued(line.accrued),
         instrument.format_cash(line.cash),
         instrument.currency.to_string(),
-    ])
+    ]
 }
 
+/// Returns an instrument that a trade among `results` has and `market` lacks.
+pub fn find_unlisted_instrument(
+    results: &[(String, Result<OrderStatus, ApiError>)],
+    market: &Market,
+) -> Option<InstrumentId> {
+    let lines = results.iter().flat_map(|(_, result)| match result {
+        Ok(OrderStatus { state: OrderState::Traded(trade), .. }) => &trade.lines[..],
+        _ => &[],
+    });
+    lines.map(|line| line.convert_to_listed().instrument).find(|id| market.get_instrument(id).is_none())
+}
+
+/// `market` must list the instrument of every trade.
 pub fn create_status_table<'a>(
     results: &'a [(String, Result<OrderStatus, ApiError>)],
     market: &'a Market,
@@ -159,8 +172,7 @@ pub fn create_status_table<'a>(
         let head = [order_id.clone(), name.to_owned(), dealer.unwrap_or_default()];
         let tail = [final_height, detail, nullifier];
         let lines = trade.into_iter().flat_map(|trade| trade.lines.iter().zip(1..));
-        let mut lines: Vec<_> =
-            lines.filter_map(|(line, number)| format_trade_line(line, number, market)).collect();
+        let mut lines: Vec<_> = lines.map(|(line, number)| format_trade_line(line, number, market)).collect();
         if lines.is_empty() {
             lines.push(Default::default());
         }

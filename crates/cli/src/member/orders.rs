@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use vireo_gateway::api::{
     ApiError, Call, DealerLimits, ErrorCode, EventKind, EventStream, GatewayClient, NewOrder, NewOrderLine,
@@ -20,7 +20,7 @@ use vireo_tables::{Keyword, TableOptions};
 
 use super::{
     order_file::{create_order, read_orders},
-    order_tables::{create_order_table, create_status_table, describe_state},
+    order_tables::{create_order_table, create_status_table, describe_state, find_unlisted_instrument},
     retry_call,
     terms::{find_order_instrument, parse_id, select_dealers},
 };
@@ -362,7 +362,16 @@ impl OrderTracker {
         if let Some(events) = events {
             self.wait_until_final(events).await?;
         }
-        format.print_table(create_status_table(&self.results, market), &[])?;
+        let mut market = market.clone();
+        if find_unlisted_instrument(&self.results, &market).is_some() {
+            market = retry_call(async || self.client.update_market(market.clone()).await).await?;
+        }
+        if let Some(id) = find_unlisted_instrument(&self.results, &market) {
+            bail!(
+                "an order has traded instrument {id}, which this directory's market lacks; run `vireo market fetch`"
+            );
+        }
+        format.print_table(create_status_table(&self.results, &market), &[])?;
         if let [(_, Err(ApiError { code: ErrorCode::InvalidArgument, .. }))] = self.results[..] {
             return Ok(INVALID_INPUT_STATUS.into());
         }

@@ -136,6 +136,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
 
     // A directory without the updates gets them from a gateway.
     fs::remove_file(path.join("net/market-updates.json")).unwrap();
+    assert_eq!(test.read_json("order status first --member NEW-CLIENT", 0)[0]["net"], "907600.00");
     assert!(test.run_vireo("market fetch --member NEW-CLIENT --json").contains("\"update_count\": 6"));
     test.run_vireo("check output --network net");
     test.run_vireo("check second-output --network net");

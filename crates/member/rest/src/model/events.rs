@@ -84,7 +84,7 @@ pub(crate) struct PaymentEvent {
     /// That of the only item, or null if there are several.
     #[schema(required)]
     amount: Option<String>,
-    /// Each asset that moved. One event can hold several deposits.
+    /// Each asset that moved, except for the cash of a redemption: see `purpose`. One event can hold several deposits.
     items: Vec<PaymentItem>,
     /// The sender's text for the payee.
     reference: String,
