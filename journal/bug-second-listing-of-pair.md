@@ -11,3 +11,6 @@
 **Cost.** A pair's mistyped id cannot be replaced.
 
 **Test.** `refuse_a_second_listing_of_a_currency_pair`.
+
+**A trade of release 0.1.** A model review suspected, and a unit test confirmed, that the repeat of such an order in a second listing got `conflict`: without a fingerprint, it is compared with the trade, which has the first id.
+The comparison now uses the assets (`accept_the_repeat_of_a_trade_without_a_fingerprint_in_a_second_listing`).

@@ -14,6 +14,6 @@ mod store;
 
 pub use joining::Joining;
 pub use market::{MarketCore, MarketFollower, list_market_holders};
-pub use messages::MarketMessage;
+pub use messages::{MarketMessage, compute_reservation_digest};
 pub use publisher::{Delivery, Publisher};
 pub use store::{MarketStore, UpdatesFile, read_market};

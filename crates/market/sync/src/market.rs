@@ -153,6 +153,8 @@ impl<C: MarketCore> MarketFollower<C> {
             Ok(MarketMessage::Stage { signed, update }) => {
                 return self.stage_update(envelope.peer, &signed, update, &mut effects.outbox);
             }
+            // No node fetches from a retired or replaced decision node, so it must not count towards a publisher's quorum.
+            Ok(MarketMessage::Reserve { .. }) if !self.is_holder(&self.own_key) => return,
             Ok(MarketMessage::Reserve { unix_ms, signature }) => {
                 return self.reserve_time(envelope.peer, unix_ms, &signature, &mut effects.outbox);
             }

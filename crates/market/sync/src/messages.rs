@@ -32,7 +32,7 @@ pub enum MarketMessage {
 }
 
 /// Returns what the price publisher signs to let the transport key `sender` reserve `unix_ms`.
-pub(crate) fn compute_reservation_digest(market: &Market, sender: PublicKey, unix_ms: u64) -> Digest {
+pub fn compute_reservation_digest(market: &Market, sender: PublicKey, unix_ms: u64) -> Digest {
     hash("vireo/publication-reservation", &(market.asset_salt, sender, unix_ms))
 }
 

@@ -4,6 +4,7 @@
 //! The fingerprint is encrypted into the salt of the client's memo, as `nonce | tag | ciphertext`. That adds no byte
 //! to a trade, and the salt is still pseudorandom without the viewing key.
 
+use vireo_market::Market;
 use vireo_protocol::{Event, Mode, Nullifier, Receipt, compute_margin};
 use vireo_prover::ViewingKey;
 
@@ -86,13 +87,18 @@ pub(crate) fn open_fingerprint(key: &ViewingKey, receipt: &Receipt) -> Option<Fi
 }
 
 /// Returns whether `trade` honours each term of `order` that its event opens to.
-pub(crate) fn is_honoured(order: &NewOrder, trade: &TradeStatus) -> bool {
+///
+/// The ledger names assets, so a trade in a second listing of a pair has the instrument of the first.
+pub(crate) fn is_honoured(market: &Market, order: &NewOrder, trade: &TradeStatus) -> bool {
     let is_dealer_named = trade.counterparty.as_ref().is_some_and(|dealer| order.dealers.contains(dealer));
     (is_dealer_named || order.dealers.is_empty())
         && (trade.mode == Mode::Proven || order.mode == Mode::Optimistic)
         && trade.lines.len() == order.lines.len()
         && order.lines.iter().zip(&trade.lines).all(|(line, traded)| {
-            (&line.instrument, line.side, line.quantity) == (&traded.instrument, traded.side, traded.quantity)
+            market
+                .get_line_assets(&line.instrument, line.side)
+                .is_some_and(|assets| market.get_line_assets(&traded.instrument, traded.side) == Some(assets))
+                && line.quantity == traded.quantity
                 && line.limit_price.is_none_or(|limit| {
                     compute_margin(line.side, i128::from(traded.price), limit.into()) >= 0
                 })
@@ -104,7 +110,7 @@ pub(crate) fn is_honoured(order: &NewOrder, trade: &TradeStatus) -> bool {
 pub(crate) fn check_repetition(
     order: &NewOrder,
     fingerprint: Option<Fingerprint>,
-    trade: Option<&TradeStatus>,
+    trade: Option<(&Market, &TradeStatus)>,
 ) -> Result<(), ApiError> {
     let is_equal = match fingerprint {
         // A stored fingerprint may cover the dealers in the sequence of its order.
@@ -113,7 +119,7 @@ pub(crate) fn check_repetition(
             fingerprint == compute_fingerprint(order)
                 || has_permutation(&mut order.clone(), first_index, fingerprint)
         }
-        None => trade.is_some_and(|trade| is_honoured(order, trade)),
+        None => trade.is_some_and(|(market, trade)| is_honoured(market, order, trade)),
     };
     is_equal.then_some(()).ok_or_else(|| {
         ApiError::new(
@@ -125,7 +131,12 @@ pub(crate) fn check_repetition(
 
 #[cfg(test)]
 mod tests {
+    use vireo_market::Instrument;
+    use vireo_protocol::{Party, Side};
+    use vireo_prover::testing::{BOND_ID, FX_ID, create_market_spec};
+
     use super::*;
+    use crate::api::{LedgerPosition, NewOrderLine, TradeLine, TradeStage};
 
     fn create_order(dealers: &str) -> NewOrder {
         NewOrder {
@@ -151,6 +162,51 @@ mod tests {
         assert!(is_repetition("ba", "ab") && is_repetition("ecadb", "abcde"));
         assert!(is_repetition("gfedcba", "gfedcba"));
         assert!(!is_repetition("ba", "ac") && !is_repetition("ba", "abc"));
+    }
+
+    #[test]
+    fn accept_the_repeat_of_a_trade_without_a_fingerprint_in_a_second_listing() {
+        let mut spec = create_market_spec();
+        let pair =
+            spec.instruments.iter().find(|instrument| instrument.id.as_str() == FX_ID).unwrap().clone();
+        spec.instruments.push(Instrument { id: "SECOND".parse().unwrap(), ..pair.clone() });
+        let market = Market::try_from(spec).unwrap();
+        let line = TradeLine {
+            instrument: pair.id,
+            side: Side::Buy,
+            quantity: 100,
+            price: 1,
+            principal: 0,
+            accrued: 0,
+            cash: 0,
+            settlement_date: market.settlement_date,
+        };
+        let trade = TradeStatus {
+            nullifier: Nullifier([0; 32]),
+            party: Party::Client,
+            counterparty: None,
+            venue: 0,
+            mode: Mode::Proven,
+            lines: vec![line],
+            accepted: LedgerPosition { height: 1, ledger_time_ms: 1 },
+            challenge_deadline_ledger_ms: None,
+            was_challenged: false,
+            stage: TradeStage::Pending,
+        };
+
+        let results =
+            [("SECOND", Side::Buy), ("SECOND", Side::Sell), (BOND_ID, Side::Buy)].map(|(id, side)| {
+                let lines = vec![NewOrderLine {
+                    instrument: id.parse().unwrap(),
+                    side,
+                    quantity: 100,
+                    limit_price: None,
+                }];
+                check_repetition(&NewOrder { lines, ..create_order("") }, None, Some((&market, &trade)))
+                    .is_ok()
+            });
+
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]

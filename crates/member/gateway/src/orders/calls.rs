@@ -244,7 +244,7 @@ pub(crate) fn compare_with_trade(
     let opened = open_events([(keys, receipt.get_event())], &mut context.rng);
     let trade = create_trade_status(&context.market, keys.get_account(), receipt, &opened[0]);
     let original = open_fingerprint(&keys.viewing_key, receipt);
-    check_repetition(order, original, trade.as_ref())?;
+    check_repetition(order, original, trade.as_ref().map(|trade| (&*context.market, trade)))?;
     // Later events of the trade name the order again.
     let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(order));
     if let Some(trade) = context.accounts[account].update_pending_trades().get_mut(&nullifier) {

@@ -410,7 +410,8 @@ impl Orders {
         // Another disk may have traded the id on other terms.
         let fingerprint =
             open_fingerprint(&context.accounts[account].keys.viewing_key, receipt).or_else(|| {
-                (trade.lines.is_empty() || is_honoured(&order, trade)).then(|| compute_fingerprint(&order))
+                (trade.lines.is_empty() || is_honoured(&context.market, &order, trade))
+                    .then(|| compute_fingerprint(&order))
             })?;
         Some(OrderIdentity { fingerprint, order_id: order.order_id })
     }

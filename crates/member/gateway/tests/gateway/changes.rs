@@ -8,7 +8,7 @@ use vireo_market::{
     Collar, CommittedUpdate, Date, InstrumentKind, MarketChange, MarketUpdate, Member, MemberRole,
     ReferenceData, ReferencePrice, RollSchedule,
 };
-use vireo_market_sync::MarketMessage;
+use vireo_market_sync::{MarketMessage, compute_reservation_digest};
 use vireo_protocol::{
     ChangeAction, Event, Mode, NodeAddress, Submission, Venue,
     rpc::SubmitStatus,
@@ -478,4 +478,21 @@ fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
 
     let state = &fixture.list_order_statuses("a").last().unwrap().state;
     assert_eq!(*state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
+}
+
+#[test]
+fn reserve_no_publication_at_a_retired_venue() {
+    let (mut fixture, publisher) = (Fixture::new_funded(9), derive_test_keys("publisher").signing_key);
+    change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
+    let count_answers = |fixture: &mut Fixture, unix_ms| {
+        let digest = compute_reservation_digest(&fixture.network.market, derive_test_key("sender"), unix_ms);
+        ask_node(fixture, "sender", &MarketMessage::Reserve { unix_ms, signature: publisher.sign(&digest) })
+            .len()
+    };
+    assert_eq!(count_answers(&mut fixture, 1), 1);
+
+    commit_change(&mut fixture, ChangeAction::RetireVenue { venue: 0, overlap_ms: 0 }, &[]);
+    fixture.run_for(3_000);
+
+    assert_eq!(count_answers(&mut fixture, 2), 0);
 }
