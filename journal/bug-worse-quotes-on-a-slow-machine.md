@@ -20,9 +20,9 @@ In the traced ones the program had answered 12 to 701 ms after it read the reque
 bursts, so that sample said little about the request at hand. By reading, a poll that was 5 s late also made the program count as absent, so that its requests were declined unseen.
 
 **Fix.** No estimate is left. The timer starts at the poll that acknowledges the event. When it runs out, the gateway answers the open poll, and signs the timeout at the next one, which
-follows every earlier answer on that connection. A program with an open connection counts as absent only after 30 s without a poll. The checker reports a `late` reply to an answer within half the quote timeout.
+follows every earlier answer on that connection. A program with an open connection counts as absent only after 8 s without a poll. The checker reports a `late` reply to an answer within half the quote timeout.
 
-**Cost.** A timeout takes two round trips more instead of one. A native program that stops polling can answer for as long as the venue waits, as a paused gateway can, and if it hangs it delays the orders that name it for 30 s instead of 5 s.
+**Cost.** A timeout takes two round trips more instead of one. A native program that stops polling can answer for as long as the venue waits, as a paused gateway can, and if it hangs it delays the orders that name it for 8 s instead of 5 s.
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_if_either_direction_between_its_program_and_gateway_takes_seconds` and `keep_the_best_quote_if_a_delay_starts_only_after_its_program_has_read_the_request`.
 Also `confirm_no_round_trip_by_a_resent_poll`, `count_a_key_as_reading_until_it_disconnects_or_exceeds_max_gap_ms` and the checker's `catch_a_prompt_better_quote_that_its_gateway_has_timed_out`.
@@ -60,7 +60,8 @@ The first runs' 4 to 5% and their `no_trade` failures were never reproduced, so 
 by two auctions of 4 s, or six with a long lifetime, until its budget of 60 s is used up. Under overload such orders expire, and a dishonest dealer can spoil six attempts before it is penalized.
 
 **Open.** A gateway that is paused for the whole wait [looks dead](bug-overload-changed-winners.md). A single gateway that stays late while the rest is healthy looks dishonest.
-By reading, repeats also count against `max_client_unfilled_requests`, which none of these runs reached.
+Repeats after an order's eighth attempt count against `max_client_unfilled_requests`, and a program whose poll is over 8 s late counts as absent.
+These fixes caused [three regressions](bug-hung-dealer-program-failed-orders.md).
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension`, both `close_no_auction_without_a_running_gateway_*`, and for liveness
 `trade_at_any_lifetime_without_a_running_gateway_that_never_responds` and `stop_repeating_auctions_for_a_running_gateway_that_has_used_up_its_budget`. Also `leave_a_dealer_out_under_overload_only_after_six_refusals`,

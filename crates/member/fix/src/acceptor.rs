@@ -370,8 +370,16 @@ impl Acceptor {
             return;
         }
         if events.active_members.is_empty() {
-            if !self.context.is_reconnection_period {
+            if !self.context.is_reconnection_period && events.cursor != EventCursor::END {
                 events.cursor = EventCursor::END;
+                // This tells the gateway to delay no dealer's timeout for a further poll. The reply is ignored.
+                let poll = EventPoll {
+                    cursor: Some(events.cursor),
+                    with_receipts: false,
+                    cached_heights: Vec::new(),
+                };
+                let call_id = self.context.allocate_call_id();
+                self.context.immediate_actions.push(Action::Call(call_id, Call::PollEvents(poll)));
             }
             return;
         }

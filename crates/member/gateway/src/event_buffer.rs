@@ -47,7 +47,8 @@ struct Reader {
     acknowledged_ms: u64,
     /// Whether the next answer does not wait for an event.
     is_round_trip_due: bool,
-    is_disconnected: bool,
+    /// Whether the key has disconnected or has skipped to the end, and has not polled since.
+    has_stopped: bool,
 }
 
 pub(crate) struct EventBuffer {
@@ -114,7 +115,7 @@ impl EventBuffer {
     pub fn add_poll(&mut self, now_ms: u64, caller: Caller, mut poll: EventPoll) {
         poll.cached_heights.truncate(MAX_CACHED_HEADERS);
         let reader = self.readers.entry(caller.key).or_default();
-        reader.is_disconnected = false;
+        reader.has_stopped = poll.cursor == Some(EventCursor::END);
         reader.acknowledged_sequence =
             poll.cursor.filter(|cursor| cursor.epoch == self.epoch).map_or(0, |cursor| cursor.sequence);
         if let Some((_, answered_ms)) = reader.answered_poll.filter(|(call_id, _)| *call_id != caller.call_id)
@@ -161,12 +162,12 @@ impl EventBuffer {
     }
 
     pub fn handle_disconnect(&mut self, key: &PublicKey) {
-        self.readers.entry(*key).and_modify(|reader| reader.is_disconnected = true);
+        self.readers.entry(*key).and_modify(|reader| reader.has_stopped = true);
     }
 
-    /// Returns whether `key` had a poll open within `max_gap_ms`, and has not disconnected since.
+    /// Returns whether `key` had a poll open within `max_gap_ms`, and has not stopped reading since.
     pub fn is_reading(&self, now_ms: u64, key: &PublicKey, max_gap_ms: u64) -> bool {
-        self.readers.get(key).is_some_and(|reader| !reader.is_disconnected)
+        self.readers.get(key).is_some_and(|reader| !reader.has_stopped)
             && self.get_last_poll_ms(now_ms, key).is_some_and(|poll_ms| now_ms < poll_ms + max_gap_ms)
     }
 
@@ -273,5 +274,9 @@ mod tests {
         assert!(!buffer.is_reading(3_000, &KEY, 10_000));
         poll_events(&mut buffer, 3_000, 2);
         assert!(buffer.is_reading(3_000, &KEY, 10_000));
+        let poll =
+            EventPoll { cursor: Some(EventCursor::END), with_receipts: false, cached_heights: Vec::new() };
+        buffer.add_poll(3_000, Caller { key: KEY, call_id: 3 }, poll);
+        assert!(!buffer.is_reading(3_000, &KEY, 10_000));
     }
 }

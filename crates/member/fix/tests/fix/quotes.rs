@@ -314,3 +314,18 @@ fn count_a_lifetime_from_the_first_quote_that_the_core_does_not_refuse() {
     });
     assert_eq!(lifetimes_ms.collect::<Vec<_>>(), [5_000, 4_900, 4_900].map(Some));
 }
+
+#[test]
+fn tell_the_gateway_once_that_the_last_member_has_stopped_reading() {
+    let mut fixture = Fixture::new();
+    let dealer = fixture.start_session(DEALER);
+    fixture.close_connection(dealer.connection);
+    fixture.run_until_idle();
+    emit_state(&mut fixture, QuoteState::Lost);
+    assert!(fixture.calls.is_empty() || fixture.answer_call(0));
+
+    let end = Some(vireo_gateway::api::EventCursor::END);
+    assert!(matches!(fixture.calls.back(), Some((_, Call::PollEvents(poll))) if poll.cursor == end));
+    fixture.run_until_idle();
+    assert!(fixture.calls.is_empty());
+}

@@ -13,8 +13,9 @@ use crate::{accounts::AccountIndex, context::Context, event_buffer::MAX_POLL_WAI
 
 /// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
 const GRACE_PERIOD_MS: u64 = 5_000;
-/// The same while its connection stays open, since an overload of either end can delay its next poll.
-const MAX_POLL_GAP_MS: u64 = 30_000;
+/// The same while its connection stays open, since an overload of either end can delay its next poll. It is at most
+/// two extended auctions, for which a client's gateway waits in any case.
+const MAX_POLL_GAP_MS: u64 = 8_000;
 
 pub(crate) struct Presence {
     sessions: Sessions,

@@ -24,6 +24,8 @@ const MAX_DEFERRED_INBOUND_REQUESTS: usize = 1_024;
 pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
 pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
+/// Up to this attempt number, the repeat of an auction that had no result is not another unfilled request.
+const MAX_UNCOUNTED_ATTEMPT: u16 = 7;
 /// The requests of one job, which share a batch of signatures and openings.
 const MAX_INBOUND_REQUESTS_PER_JOB: usize = 128;
 /// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
@@ -138,7 +140,11 @@ impl Dealers {
         }
         if self.find_answer(&digest, dealer).is_none() {
             let request = self.requests.get(&digest).map_or(request, |open| &open.request);
-            if !self.is_request_admitted(context, dealer, request) {
+            let is_admitted = self.is_request_admitted(context, dealer, request)
+                || (self.is_uncounted_repeat(context, dealer, request)
+                    && !self.client_limits.is_excluded(context.now_ms, (dealer, authorization.client))
+                    && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer)));
+            if !is_admitted {
                 // Admission depends on the terms, so altered terms must not obtain a decline of `digest`.
                 if request.terms.compute_digest() != authorization.terms_digest {
                     return;
@@ -172,6 +178,26 @@ impl Dealers {
             < MAX_OPEN_REQUESTS
         {
             self.unverified_requests.push(context.now_ms, inbound);
+        }
+    }
+
+    /// Returns whether `request` asks `dealer` for the same lines as an earlier attempt at its order, which a late rival
+    /// may have left without a result. The answer to that attempt does not matter, so the client learns nothing of it.
+    fn is_uncounted_repeat(&self, context: &Context, dealer: AccountIndex, request: &Request) -> bool {
+        let order = &request.authorization.body;
+        let is_repeated = |earlier: &OpenRequest| {
+            let earlier_order = &earlier.request.authorization.body;
+            earlier_order.attempt < order.attempt
+                && context.now_ms >= earlier.received_ms + context.market.quote_timeout_ms
+                && earlier.request.terms.lines == request.terms.lines
+                && (earlier_order.lines.iter().map(|line| line.assets))
+                    .eq(order.lines.iter().map(|line| line.assets))
+        };
+        (1..=MAX_UNCOUNTED_ATTEMPT).contains(&order.attempt) && {
+            let digests = self
+                .digests
+                .list_digests(OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order));
+            !digests.is_empty() && digests.iter().all(|digest| is_repeated(&self.requests[digest]))
         }
     }
 
@@ -266,6 +292,8 @@ impl Dealers {
         }
         let may_have_earlier_quote = self.is_recovering(context.now_ms)
             && (order_expiry_ms <= self.max_earlier_expiry_ms || order_expiry_ms > max_expiry_ms);
+        let known_request = self.requests.get(&digest).map_or(&request, |open| &open.request);
+        let is_counted = !self.is_uncounted_repeat(context, dealer, known_request);
         let open = self.requests.entry(digest).or_insert_with(|| {
             let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
             self.expiries.insert((expiry_ms, digest));
@@ -326,8 +354,10 @@ impl Dealers {
             }
             self.schedule_timeout(context, digest, dealer);
             let open = &self.requests[&digest];
-            self.client_limits
-                .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
+            if is_counted {
+                self.client_limits
+                    .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
+            }
             return context.emit_event(dealer, open.create_event(context, digest, order_alias), None);
         };
         // A client that holds an order back from its second venue must not get a later look at the same quote.

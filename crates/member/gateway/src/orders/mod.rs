@@ -359,6 +359,10 @@ impl Orders {
         self.admission.add_match(context.now_ms, sender.venue);
         context.venues.record_batch(context.now_ms, notice.decision.path.leaf_count);
         let order = self.orders.get_mut(&nullifier).expect("an attempt belongs to an open order");
+        if matches!(&order.phase, Phase::Attempting(attempt) if context.now_ms >= attempt.sent_ms + context.market.quote_timeout_ms)
+        {
+            self.admission.mark_match_extended(context.now_ms);
+        }
         context.accounts.update_allocator(order.account).record_win(Holder::Order(nullifier));
     }
 

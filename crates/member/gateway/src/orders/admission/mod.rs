@@ -65,6 +65,9 @@ pub(super) struct Admission {
     /// Until this time the queue is attributed to a pause of the network, and not to an overload.
     grace_until_ms: u64,
     ledger_overloaded_until_ms: u64,
+    /// The times of the backlogs' matches that came after the quote timeout, oldest first. A late dealer can make their
+    /// quotes expire, so they show no overload of the ledger.
+    extended_match_times_ms: VecDeque<u64>,
     height: u64,
     /// When `height` arrived.
     block_ms: Option<u64>,
@@ -164,8 +167,11 @@ impl Admission {
         }
         let excess_counts =
             self.backlogs.values().map(|backlog| backlog.count_excess_matches(now_ms, self.period_ms));
-        let are_matches_late = excess_counts.sum::<usize>() >= MIN_EXCESS_MATCHES;
-        if are_matches_late {
+        let excess_count = excess_counts.sum::<usize>();
+        let are_matches_late = excess_count >= MIN_EXCESS_MATCHES;
+        let extended_count =
+            self.extended_match_times_ms.partition_point(|matched_ms| matched_ms + self.period_ms <= now_ms);
+        if excess_count >= MIN_EXCESS_MATCHES + extended_count {
             self.ledger_overloaded_until_ms = now_ms + OVERLOAD_WINDOW_MS;
         }
         if are_matches_late || (self.is_stalled(now_ms) && self.height > 0 && !self.queue.is_empty()) {
@@ -192,7 +198,15 @@ impl Admission {
         self.backlogs.entry(venue).or_default().add_match(now_ms);
     }
 
+    /// Records that the match that was just added came after the quote timeout.
+    pub fn mark_match_extended(&mut self, now_ms: u64) {
+        self.extended_match_times_ms.push_back(now_ms);
+    }
+
     pub fn remove_match(&mut self, matched_ms: u64, venue: VenueId) {
+        if let Ok(index) = self.extended_match_times_ms.binary_search(&matched_ms) {
+            self.extended_match_times_ms.remove(index);
+        }
         self.backlogs.entry(venue).or_default().remove_match(matched_ms);
     }
 

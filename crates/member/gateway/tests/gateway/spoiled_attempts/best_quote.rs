@@ -6,7 +6,7 @@ use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
 use vireo_market::messages::ToVenue;
 use vireo_protocol::{Mode, Side, wire::Channel};
-use vireo_prover::testing::FX_ID;
+use vireo_prover::testing::{BOND_ID, FX_ID};
 
 use crate::{
     fixture::*,
@@ -309,4 +309,53 @@ fn keep_the_improved_quote_of_a_gateway_that_is_late_in_every_auction_after_an_e
     }
 
     check_best_dealer_wins(&mut fixture, "a");
+}
+
+/// Returns a network with 30 open orders, in which the responses of the gateway of `DEALERS[0]` never arrive.
+fn start_orders_with_late_rival(limits: DealerLimits) -> Fixture {
+    let mut fixture = Fixture::with_instruction_nodes(5);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 100]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 1_000]);
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    hold_venue_messages(&mut fixture, DEALERS[0]);
+    for index in 0..30 {
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+    }
+    fixture
+}
+
+#[test]
+fn count_no_auction_that_is_repeated_for_a_late_rival_as_another_unfilled_request() {
+    let mut fixture =
+        start_orders_with_late_rival(DealerLimits { max_client_unfilled_requests: 30, ..Default::default() });
+
+    (0..30).for_each(|index| check_best_dealer_wins(&mut fixture, &index.to_string()));
+}
+
+#[test]
+fn take_no_matches_that_a_late_rival_has_let_expire_for_an_overload() {
+    let mut fixture =
+        start_orders_with_late_rival(DealerLimits { quote_lifetime_ms: Some(2_500), ..Default::default() });
+
+    (0..30).for_each(|index| check_best_dealer_wins(&mut fixture, &index.to_string()));
+}
+
+#[test]
+fn trade_in_the_third_auction_at_the_latest_if_a_rivals_program_hangs() {
+    let mut fixture = Fixture::new_funded(5);
+    let gateway = get_gateway(DEALERS[0]);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway || envelope.channel != Channel::GatewayRequest
+    });
+    fixture.start_order(&NewOrder {
+        lifetime_ms: Some(MAX_LIFETIME_MS),
+        ..create_order("a", MILLION, Mode::Proven)
+    });
+
+    check_best_dealer_wins(&mut fixture, "a");
+
+    let request_count = fixture.events.iter().filter(|event| is_request_to(DEALERS[1], event)).count();
+    assert!(request_count <= 3, "request_count {request_count}");
 }
