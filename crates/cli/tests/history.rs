@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::{fs, path::PathBuf};
+use std::{fs, os::unix::fs::symlink, path::PathBuf, process::Command, thread};
 
 use serde_json::Value;
 use vireo_crypto::{Secret, SigningKey};
@@ -193,11 +193,34 @@ fn archive_and_prune(test: &TestNetwork) {
     assert_eq!(bond.unwrap()["spendable"], "1000004000.00");
 }
 
+/// The export first finds the blocks of `early`, and then those of `archive`. A FIFO holds it at each opening.
+fn export_from_an_archive_that_grows_meanwhile(test: &TestNetwork) {
+    let [format_file, blocks_link] =
+        ["growing/archive.json", "growing/blocks"].map(|path| test.get_path(path));
+    ["growing", "exports"].into_iter().for_each(|path| fs::create_dir(test.get_path(path)).unwrap());
+    assert!(Command::new("mkfifo").arg(&format_file).status().unwrap().success());
+    symlink(test.get_path("early/blocks"), &blocks_link).unwrap();
+    let format = test.read_file("archive/archive.json");
+    let mut command = test.create_command("history export --output exports/grown.bin --archive growing");
+    let mut export = KillOnDrop(command.spawn().unwrap());
+    fs::write(&format_file, &format).unwrap();
+    wait_until(|| !test.list_files("exports").is_empty());
+
+    fs::remove_file(&blocks_link).unwrap();
+    symlink(test.get_path("archive/blocks"), &blocks_link).unwrap();
+    thread::spawn(move || fs::write(format_file, format));
+
+    assert!(export.0.wait().unwrap().success());
+    assert_eq!(test.read_json(&format!("audit exports/grown.bin {GENESIS}"), 0)["trade_count"], 4);
+}
+
 #[test]
 fn restore_every_role_and_audit_a_pruned_network() {
     let test = TestNetwork::start();
+    test.run_vireo("history archive --output early");
     back_up_running_nodes(&test);
     refuse_unsafe_restores(&test);
     restore_lost_nodes(&test);
     archive_and_prune(&test);
+    export_from_an_archive_that_grows_meanwhile(&test);
 }

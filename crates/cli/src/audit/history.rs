@@ -92,7 +92,7 @@ pub fn run_command(command: HistoryCommand) -> Result<()> {
 }
 
 fn export_history(
-    ExportArguments { output, height, archive, key_file, network, format }: ExportArguments,
+    ExportArguments { output, height, archive: mut archive_directory, key_file, network, format }: ExportArguments,
 ) -> Result<()> {
     check_absent(&output)?;
     let mut network = network.load_network()?;
@@ -100,7 +100,10 @@ fn export_history(
         key_file.as_deref().map(read_or_create_key).transpose()?.as_ref().map(SigningKey::from_secret);
     let (network_id, mut source) =
         (*network.configuration.get_network_id(), HistorySource::connect(&mut network, signing_key)?);
-    let archive = archive.map(|directory| ArchiveReader::open(&directory, network_id)).transpose()?;
+    let open_archive = |directory: Option<&Path>| {
+        directory.map(|directory| ArchiveReader::open(directory, network_id)).transpose()
+    };
+    let mut archive = open_archive(archive_directory.as_deref())?;
     let latest_height = source.read_latest_height()?;
     let last_height = height.unwrap_or(latest_height);
     if last_height > latest_height {
@@ -122,17 +125,31 @@ fn export_history(
         }
         writer.write_block(&block).with_context(describe_failure)
     };
-    let archived_height = archive.as_ref().map_or(0, ArchiveReader::get_height).min(last_height);
-    if let Some(archive) = archive {
-        archive.visit_blocks(archived_height, &mut write_block)?;
-    }
-    for height in archived_height + 1..=last_height {
+    let mut height = 1;
+    while height <= last_height {
+        if let Some(archive) = archive.take().filter(|archive| archive.get_height() >= height) {
+            let archived_height = archive.get_height().min(last_height);
+            archive.visit_blocks(height..=archived_height, &mut write_block)?;
+            height = archived_height + 1;
+            continue;
+        }
         let (block, node_count) = (source.read_block(height)?, source.client.count_responsive_nodes());
+        if !block.has_all_proofs() {
+            // The nodes prune what a running archiver has added since the archive was opened.
+            archive =
+                open_archive(archive_directory.as_deref())?.filter(|archive| archive.get_height() >= height);
+            if archive.is_some() {
+                continue;
+            }
+            // No archiver extends it past this gap, so it is not opened for each later one.
+            archive_directory = None;
+        }
         ensure!(
             block.has_all_proofs() || node_count >= SETTLEMENT_QUORUM,
             "no node has supplied the proofs of height {height}, and only {node_count} answer"
         );
         write_block(block)?;
+        height += 1;
     }
     buffer.flush().and_then(|()| buffer.get_ref().sync_all()).with_context(describe_failure)?;
     drop(buffer);
@@ -165,7 +182,7 @@ fn audit_archive(configuration: &Arc<Configuration>, directory: &Path) -> Result
     let (archive, (input, output)) = (ArchiveReader::open(directory, network_id)?, io::pipe()?);
     let export = thread::spawn(move || {
         let mut writer = HistoryWriter::new(output, network_id, archive.get_height())?;
-        archive.visit_blocks(archive.get_height(), |block| anyhow::Ok(writer.write_block(&block)?))
+        archive.visit_blocks(1..=archive.get_height(), |block| anyhow::Ok(writer.write_block(&block)?))
     });
     match (audit_stream(configuration, input), export.join().expect("the export does not panic")) {
         // A failed export truncates the stream, and a violation closes it.

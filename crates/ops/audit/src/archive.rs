@@ -13,6 +13,7 @@
 use std::{
     ffi::OsString,
     io::{self, Read},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
@@ -179,13 +180,13 @@ impl ArchiveReader {
         self.height
     }
 
-    /// Passes each block from height 1 to `last_height`, at most [`Self::get_height`], to `visit_block`.
+    /// Passes each block of `heights`, which end at [`Self::get_height`] or below, to `visit_block`.
     pub fn visit_blocks<E: From<ArchiveError> + From<LogError>>(
         &self,
-        last_height: u64,
+        heights: RangeInclusive<u64>,
         mut visit_block: impl FnMut(HistoryBlock) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut height = 1;
+        let (mut height, last_height) = heights.into_inner();
         LogReader::default().scan_directory(&self.blocks_directory, |entry| {
             if height <= last_height && entry.retention_key == height {
                 visit_block(decode_entry(&entry)?)?;

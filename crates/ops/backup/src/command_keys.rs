@@ -9,6 +9,7 @@ use std::{
 use serde::Deserialize;
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_runtime::{NodeConfig, read_key_file, read_secret_json};
+use zeroize::Zeroizing;
 
 use crate::error::{BackupError, Result};
 
@@ -37,6 +38,12 @@ fn list_authorized_keys(config: &NodeConfig) -> Result<HashSet<PublicKey>> {
     Ok(keys)
 }
 
+/// A TLS key often has the same extension as a command key.
+fn is_pem_file(path: &Path) -> Result<bool> {
+    let content = Zeroizing::new(fs::read_to_string(path).map_err(BackupError::from_io(path))?);
+    Ok(content.contains("-----BEGIN "))
+}
+
 /// Returns the name within a key backup, and the path, of each key file that may call the node.
 pub(crate) fn list_command_keys(config: &NodeConfig) -> Result<Vec<(String, PathBuf)>> {
     let (authorized_keys, mut files) = (list_authorized_keys(config)?, Vec::new());
@@ -48,6 +55,7 @@ pub(crate) fn list_command_keys(config: &NodeConfig) -> Result<Vec<(String, Path
     for entry in entries.map_err(BackupError::from_io(&directory))? {
         let path = entry.path();
         if path.extension().is_some_and(|extension| extension == "key")
+            && !is_pem_file(&path)?
             && authorized_keys.contains(&SigningKey::from_secret(&read_key_file(&path)?).get_public_key())
         {
             files.push((format!("{KEYS_DIRECTORY}/{}", entry.file_name().display()), path));

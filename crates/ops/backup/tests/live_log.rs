@@ -146,6 +146,23 @@ fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
 }
 
 #[test]
+fn export_a_command_key_beside_a_pem_file_but_not_beside_a_damaged_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut config, secret) = (create_config(directory.path()), Secret::from_bytes([3; 32]));
+    config.operator_key = Some(vireo_crypto::SigningKey::from_secret(&secret).get_public_key());
+    let get_path = |name| directory.path().join(name);
+    std::fs::create_dir(get_path("keys")).unwrap();
+    write_key_file(get_path("keys/operator.key"), &secret).unwrap();
+    std::fs::write(get_path("keys/tls.key"), "-----BEGIN PRIVATE KEY-----\n").unwrap();
+
+    let fields = export_keys(&config, &secret, &get_path("first.keys")).unwrap();
+
+    assert_eq!(fields, ["key_file", "command keys"]);
+    std::fs::write(get_path("keys/operator.key"), "03").unwrap();
+    assert!(export_keys(&config, &secret, &get_path("second.keys")).is_err());
+}
+
+#[test]
 fn start_no_node_on_an_interrupted_restore_and_let_it_be_repeated() {
     let directory = tempfile::tempdir().unwrap();
     let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));

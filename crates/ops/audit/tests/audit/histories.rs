@@ -261,7 +261,7 @@ fn continue_an_archive_after_a_torn_write_and_refuse_a_block_that_does_not_exten
         blocks.push(block);
         Ok::<_, ArchiveError>(())
     };
-    reader.visit_blocks(reader.get_height(), collect_block).unwrap();
+    reader.visit_blocks(1..=reader.get_height(), collect_block).unwrap();
     assert_eq!(blocks, history.blocks);
     let other_network = ArchiveReader::open(directory.path(), vireo_protocol::NetworkId([1; 32]));
     assert!(matches!(other_network, Err(ArchiveError::WrongNetwork { .. })));
