@@ -629,12 +629,8 @@ impl Member {
             OrderState::Failed { .. } if !has_terms && is_unacknowledged => {
                 self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
             }
-            // With a cancellation of either message, a copy of the original's report would have another ClOrdID.
-            OrderState::Failed { failure, .. }
-                if is_unacknowledged
-                    && has_original
-                    && (failure == Failure::Cancelled || stored.cancellation_id.is_some()) =>
-            {
+            // The original's final report may have had the ClOrdID of a cancellation, so it cannot be copied.
+            OrderState::Failed { .. } if is_unacknowledged && has_original => {
                 self.session.send_report(context, reporter.create_state_report(Some(state)), false);
                 self.reject_cancellation(context, nullifier, &stored, Status::Canceled);
             }

@@ -86,7 +86,7 @@ fn cancel_an_order_only_once_its_failure_is_final() {
     fixture.log_on(&mut client, "");
     fixture.expect_messages(&client, &["35=A", "150=4|39=4|11=A1|151=0|58=no_trade"]);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O"));
-    fixture.expect_messages(&client, &["150=4|39=4|11=A1|97=Y"]);
+    fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=no_trade"]);
 }
 
 #[test]

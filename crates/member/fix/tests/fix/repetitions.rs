@@ -172,7 +172,7 @@ fn answer_a_stale_copy_of_an_expired_order_with_its_outcome() {
 
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O|97=Y|60=20270128-11:00:00"));
 
-    fixture.expect_messages(&client, &["150=4|58=expired|97=Y"]);
+    fixture.expect_messages(&client, &["150=I|39=4|58=expired"]);
 }
 
 #[test]
@@ -477,4 +477,21 @@ fn answer_each_lookup_once_although_crashes_interrupt_it() {
             fixture.gateway.is_catching_up = false;
         }
     }
+}
+
+#[test]
+fn answer_a_copy_with_its_status_if_a_cancellation_followed_the_failure_of_its_order() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::NoTrade, false);
+    fixture.expect_messages(&client, &["150=6|11=A1"]);
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["150=6|11=C1"]);
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+    fixture.expect_messages(&client, &["150=4|11=C1"]);
+
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1|20001=O"));
+
+    fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=no_trade"]);
 }
