@@ -15,6 +15,8 @@ A failed order logs when it releases its notes. A restart revokes those of every
 **Failed attempts.** At first the log did not show which attempts were answered. Reserving every failed order's notes at a restart held those of fully answered orders until their leases
 ended, as an independent model review showed. Reserving them only at the cancellation let another order take them first, and the cancelled order traded.
 A model developer then found by reading that a restored open order released its notes once a new attempt had an answer, although the earlier one had none.
+An independent model review of that fix showed on real processes that an order also released them if its retry could not start, as near its deadline. It now holds them until an attempt is
+signed (`revoke_an_unanswered_attempt_whose_retry_cannot_start`).
 
 **Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it.
 Revoking at every provisional failure would be simpler, but a match that a slow venue then makes counts against the client.

@@ -505,7 +505,8 @@ impl Orders {
             return self.fail_order(context, nullifier, Failure::Refused);
         };
         let needs = compute_needs(&context.market, &order.stored.order, &limits);
-        if self.restored_inputs.holders.remove(&nullifier)
+        // The order stays a holder until its attempt starts, which `start_attempt` may refuse.
+        if self.restored_inputs.holders.contains(&nullifier)
             && context.accounts[order.account].get_funds().are_on_ledger(&order.inputs)
             && (limits == order.limits
                 || (context.accounts.update_allocator(order.account)).restore_reservation(
@@ -518,6 +519,7 @@ impl Orders {
             let inputs = order.inputs.clone();
             return self.start_attempt(context, nullifier, &inputs);
         }
+        self.restored_inputs.holders.remove(&nullifier);
         (order.phase, order.limits) = (Phase::Reserving(context.now_ms), limits);
         self.admission.add_note_waiter(context.now_ms, order.account, nullifier);
         let allocator = context.accounts.update_allocator(order.account);

@@ -171,6 +171,7 @@ impl Orders {
             signed: None,
         }));
         self.replace_phase(nullifier, phase);
+        self.restored_inputs.holders.remove(&nullifier);
         self.expiries.insert((expiry_ms, nullifier));
         self.restore_attempt(&nullifier, lease_end_ms);
         context.log.append_change(LogRecord::AttemptSigned { nullifier, lease_end_ms });

@@ -320,3 +320,28 @@ fn trade_no_cancelled_order_whose_match_reaches_a_halted_ledger_before_its_revoc
     let state = fixture.wait_for_state("a", OrderStatus::is_final);
     assert!(!matches!(state, OrderState::Traded(_)), "the cancelled order traded");
 }
+
+#[test]
+fn revoke_an_unanswered_attempt_whose_retry_cannot_start() {
+    for (lifetime_ms, is_restarted) in [(4_900, false), (3_000, true)] {
+        let mut fixture = Fixture::new_funded(10);
+        fixture.run_for(1_000);
+        fixture.set_venues_paused(true);
+        fixture.submit_order(&NewOrder { lifetime_ms: Some(lifetime_ms), ..create_long_order("a") }).unwrap();
+        fixture.run_for(1_000);
+        if is_restarted {
+            crash_and_restart_client(&mut fixture);
+        }
+        // Too little of the lifetime then remains for another attempt.
+        let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
+        while matches!(fixture.send_call(CLIENT, call.clone()), Ok(Reply::Order(report)) if report.status.state == OrderState::Open)
+        {
+        }
+
+        fixture.cancel_order("a").unwrap();
+        fixture.run_for(200);
+        fixture.set_venues_paused(false);
+
+        assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Expired, 0));
+    }
+}
