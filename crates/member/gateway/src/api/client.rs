@@ -363,8 +363,10 @@ impl GatewayClient {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
         let client = self.clone();
         tokio::spawn(async move {
+            // Tokio's budget would allow 128 events in each turn of the scheduler, and a busy thread has few turns.
+            let forwarding = unconstrained(client.forward_events(with_receipts, &sender));
             tokio::select! {
-                Err(error) = client.forward_events(with_receipts, &sender) => drop(sender.send(Err(error)).await),
+                Err(error) = forwarding => drop(sender.send(Err(error)).await),
                 () = sender.closed() => {}
             }
             *client.lock_open_orders() = None;
@@ -395,8 +397,7 @@ impl GatewayClient {
             let result = loop {
                 tokio::select! {
                     biased;
-                    // Within the task's budget, thousands of ready calls would keep the poll waiting.
-                    Some((key, report)) = unconstrained(resubmissions.next()) => {
+                    Some((key, report)) = resubmissions.next() => {
                         has_later_reply = true;
                         // Once an order has had an event, its later statuses arrive as events too.
                         if let Some(OrderReport { status, receipt }) = report

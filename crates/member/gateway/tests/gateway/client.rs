@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
 use tokio::sync::mpsc::Receiver;
 use vireo_gateway::api::*;
 use vireo_protocol::{Mode, Nullifier, wire::Envelope};
@@ -291,4 +291,19 @@ async fn resubmit_no_order_whose_submission_is_refused_after_a_reset() {
     }
 
     assert_eq!(gateway.accept_orders(Duration::from_secs(1)).await, BTreeSet::new());
+}
+
+#[tokio::test]
+async fn queue_a_whole_batch_of_events_without_yielding() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let mut stream = client.subscribe_events(false);
+    let order_ids = Vec::from_iter((0..2_000).map(|index| index.to_string()));
+    gateway.answer_call(is_event_poll, create_batch(&order_ids, false)).await;
+
+    stream.receive_item().await.unwrap();
+
+    // The runtime has one thread, so the client's task does not run meanwhile.
+    let queued_items =
+        std::iter::from_fn(|| tokio::task::unconstrained(stream.receive_item()).now_or_never());
+    assert_eq!(queued_items.count(), order_ids.len() - 1);
 }
