@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `reject_the_cancellation_that_follows_the_repeat_of_an_ended_order` in `crates/member/fix/tests/fix`.
+
+**After the loss of the disk.** An independent model tester saw a second cancellation acknowledged under the first one's ExecID, which derived from the order alone. It now covers the
+cancellation's ClOrdID too (`acknowledge_another_cancellation_under_another_execution_id_after_the_loss_of_the_disk`).

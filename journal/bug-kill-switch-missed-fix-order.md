@@ -17,3 +17,6 @@ behind by more than the restart took, its "off" relies on the marks alone.
 
 **Tests.** `gateway::start_no_unannounced_order_from_before_the_end_of_a_kill_switch`, `gateway::start_no_held_order_that_arrived_while_the_kill_switch_was_on`.
 `gateway::trade_an_order_that_follows_the_kill_switch_although_an_earlier_copy_arrives` shows that it cancels no more.
+
+**Not changed.** A gateway on an empty or older disk that is told "off" before it has read the controls does not know that the switch was on, so the orders that it holds trade. Assuming "on" there would
+cancel held orders at every start at which a program sends a redundant "off".

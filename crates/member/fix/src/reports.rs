@@ -5,6 +5,7 @@
 use std::fmt::Display;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::hash;
 use vireo_gateway::api::{Failure, NewOrder, OrderState, TradeLine, TradeStage, TradeStatus};
 use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId, invert_side};
 use vireo_protocol::{Nullifier, Party, Side};
@@ -149,10 +150,17 @@ impl<'a> OrderReporter<'a> {
 
     /// Like [`Self::create_transition`], as the answer to the OrderCancelRequest `cancellation_id`.
     pub fn create_cancel_answer(self, cancellation_id: &'a str, status: Status, text: &str) -> Body {
-        // A provisional failure may already have used the ExecID of this transition.
-        let kind = if status == Status::PendingCancel { 'R' } else { 'O' };
-        let (execution_id, order_id) =
-            (format!("{:.24}-{kind}{}", self.nullifier, status.as_code()), self.order_id);
+        // A provisional failure, or another cancellation before the loss of the disk, may have reported this status too.
+        let execution_id = if status == Status::PendingCancel {
+            format!(
+                "{:.16}-R{:.8}",
+                self.nullifier,
+                hash("vireo/fix-cancellation-id", &cancellation_id).to_string()
+            )
+        } else {
+            format!("{:.24}-O{}", self.nullifier, status.as_code())
+        };
+        let order_id = self.order_id;
         (Self { order_id: Some(cancellation_id), ..self })
             .create_report(execution_id, status.as_code(), status, None)
             .add_optional_field(tag::ORIG_CL_ORD_ID, order_id)

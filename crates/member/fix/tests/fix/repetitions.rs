@@ -495,3 +495,21 @@ fn answer_a_copy_with_its_status_if_a_cancellation_followed_the_failure_of_its_o
 
     fixture.expect_messages(&client, &["150=I|39=4|11=A1|58=no_trade"]);
 }
+
+#[test]
+fn acknowledge_another_cancellation_under_another_execution_id_after_the_loss_of_the_disk() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+
+    let [first, second] = ["C1", "C2"].map(|id| {
+        fixture.send_message(&mut client, &format!("35=F|11={id}|41=A1"));
+        let report = fixture.expect_messages(&client, &[&format!("150=6|11={id}")]).remove(0);
+        fixture.log.clear();
+        fixture.restart_process();
+        client = fixture.start_session(CLIENT);
+        report.get_value(17).to_owned()
+    });
+
+    assert_ne!(first, second);
+}
