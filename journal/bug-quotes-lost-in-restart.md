@@ -11,6 +11,8 @@
   on size suffices. When a batch expires, a decision node now keeps the sealed notices of each client whose gateway has not been connected ever since the certificate, up to the latest 4 MiB for that gateway. The gateway
   fetches those of orders that its log shows as open, at any age. Keeping the latest notices of every gateway would have sealed each trade again at every node.
   `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute` tests it.
-- **Not fixed:** those notices are in memory, so they are lost if all of the venue's nodes that have them restart. A node's log is pruned by time, so they need a store of their own, which was not built.
+- **A checkpoint:** an independent model tester noted that no restart reads a trade before a checkpoint again, although its notice may be still missing, or unsynced at a power loss. Each checkpoint now comes with a
+  log record of those trades, and of those whose notices are under 5 s old, at about 75 bytes each. `gateway::archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced` tests it.
+- **Not fixed:** the venue's kept notices are in memory, so they are lost if all of the venue's nodes that have them restart. A node's log is pruned by time, so they need a store of their own, which was not built.
   `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down` is expected to fail.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`, and the same for a claim.

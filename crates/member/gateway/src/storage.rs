@@ -30,7 +30,7 @@ use crate::{
     payments::PaymentIndex,
     replicas::{FinalFailure, ReplicaProgress},
     trades::PendingTrades,
-    watcher::{Claim, NoticeLookup, Watcher},
+    watcher::{Claim, NoticeLookup, UnsyncedTrade, Watcher},
 };
 
 const LOG_VERSION: u32 = 5;
@@ -78,6 +78,8 @@ pub(crate) enum LogRecord {
     Replicated(ReplicaProgress),
     /// The account's kill switch was on until this Unix time. It too is repeated in each generation.
     KillSwitchEnded(PublicKey, u64),
+    /// The auction archive may lack the notices of these trades, which precede this generation's checkpoint.
+    NoticesUnsynced(Vec<UnsyncedTrade>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -141,6 +143,10 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
     if context.log.is_checkpoint_due() {
         let checkpoint = create_checkpoint(context, orders, watcher);
         context.log.start_checkpoint(checkpoint, &mut context.effects);
+        let trades = watcher.missing_notices.list_unsynced_trades();
+        if !trades.is_empty() {
+            context.log.append_urgent_change(LogRecord::NoticesUnsynced(trades));
+        }
     }
 }
 
@@ -278,6 +284,7 @@ pub(crate) fn recover_state(
             LogRecord::KillSwitchEnded(key, end_ms) => {
                 context.log.kill_switch_end_times_ms.insert(key, end_ms);
             }
+            LogRecord::NoticesUnsynced(trades) => watcher.missing_notices.restore_trades(trades),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),

@@ -8,7 +8,7 @@ mod read_ahead;
 use std::sync::Arc;
 
 use vireo_ledger_client::LedgerUpdate;
-use vireo_protocol::{BondChange, Event, Header, Party, Receipt, Stream};
+use vireo_protocol::{BondChange, Event, Header, Party, Receipt, Stream, TradeReference};
 use vireo_wallet::{OpenedEvent, open_events};
 
 use super::GatewayCore;
@@ -118,7 +118,11 @@ impl GatewayCore {
                 context.metrics.trade_input_count += effects.get_party(party).spent_notes.len() as u64;
             }
             if party == Party::Client {
-                if !orders.reveal_quotes(context, effects) {
+                if orders.reveal_quotes(context, effects) {
+                    let TradeReference { trade_digest, nullifier, venue, .. } = effects.reference;
+                    let trade = (trade_digest, nullifier, venue, receipt.get_header().ledger_time_ms);
+                    watcher.missing_notices.add_archived_trade(context, trade);
+                } else {
                     watcher.missing_notices.add_trade(
                         context,
                         &effects.reference,

@@ -84,6 +84,12 @@ impl LogWriter {
         self.change_count += 1;
     }
 
+    /// Like [`Self::append_change`], but precedes every part of a checkpoint that has just started.
+    pub(super) fn append_urgent_change(&mut self, change: LogRecord) {
+        self.append_change(change);
+        self.is_entry_urgent = true;
+    }
+
     /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
     pub fn count_event(&mut self) {
         self.change_count += 1;

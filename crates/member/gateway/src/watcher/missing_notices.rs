@@ -3,7 +3,7 @@
 //! A venue sends a notice once, so a gateway that is down or disconnected misses it. The venue keeps it for as long as
 //! the trade could have been challenged as a claim, and from then on only for such a gateway.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vireo_crypto::Digest;
 use vireo_market::messages::{SealedNotice, ToVenue};
@@ -21,6 +21,12 @@ use crate::{
     venues::DecisionNode,
 };
 
+/// How long a recorded notice counts as unsynced. It is several times the archive's delay.
+const UNSYNCED_DURATION_MS: u64 = 5_000;
+
+/// A trade's digest, nullifier, venue and ledger time.
+pub(crate) type UnsyncedTrade = (Digest, Nullifier, VenueId, u64);
+
 struct MissingNotice {
     nullifier: Nullifier,
     venue: VenueId,
@@ -37,6 +43,8 @@ struct MissingNotice {
 pub(crate) struct MissingNotices {
     /// By trade digest.
     trades: BTreeMap<Digest, MissingNotice>,
+    /// The trades whose notices have just been recorded, each with the local time of that, oldest first.
+    recent_trades: VecDeque<(u64, UnsyncedTrade)>,
     is_search_started: bool,
     /// `None` until the archive has been searched for the notices that earlier processes recorded.
     next_fetch_ms: Option<u64>,
@@ -70,6 +78,33 @@ impl MissingNotices {
         }
     }
 
+    /// Records that the archive has received the notice of a trade.
+    pub fn add_archived_trade(&mut self, context: &Context, trade: UnsyncedTrade) {
+        while self
+            .recent_trades
+            .pop_front_if(|(time_ms, _)| *time_ms + UNSYNCED_DURATION_MS <= context.now_ms)
+            .is_some()
+        {}
+        self.recent_trades.extend(context.auctions.directory.is_some().then_some((context.now_ms, trade)));
+    }
+
+    /// Returns the trades whose notices a power loss could leave missing. No restart reads those before a checkpoint again.
+    pub fn list_unsynced_trades(&self) -> Vec<UnsyncedTrade> {
+        let missing_trades = (self.trades.iter())
+            .map(|(&digest, trade)| (digest, trade.nullifier, trade.venue, trade.settled_ms));
+        missing_trades.chain(self.recent_trades.iter().map(|(_, trade)| *trade)).collect()
+    }
+
+    /// Applies a [`crate::storage::LogRecord::NoticesUnsynced`].
+    pub fn restore_trades(&mut self, trades: Vec<UnsyncedTrade>) {
+        self.trades.extend(trades.into_iter().map(|(trade_digest, nullifier, venue, settled_ms)| {
+            (
+                trade_digest,
+                MissingNotice { nullifier, venue, settled_ms, read_ms: 0, fetch_count: 0, senders: 0 },
+            )
+        }));
+    }
+
     /// Archives one notice from each member, until they include a correct one.
     pub fn handle_notice(
         &mut self,
@@ -88,13 +123,16 @@ impl MissingNotices {
             context.auctions.record_claim_notice(context.estimate_ledger_time_ms(), certificate, notice);
             trade.senders |= 1 << sender.index;
             if trade.senders.count_ones() as usize >= DECISION_WEAK_QUORUM {
+                let archived_trade = (trade_digest, trade.nullifier, trade.venue, trade.settled_ms);
                 self.trades.remove(&trade_digest);
+                self.add_archived_trade(context, archived_trade);
             }
         }
     }
 
     pub fn handle_complete(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_search_started, true) {
+            self.trades.values_mut().for_each(|trade| trade.read_ms = context.estimate_ledger_time_ms());
             self.start_search(context);
         }
         let Some(next_fetch_ms) = self.next_fetch_ms.as_mut().filter(|due_ms| **due_ms <= context.now_ms)

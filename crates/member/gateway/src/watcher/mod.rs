@@ -26,6 +26,7 @@ use vireo_protocol::{
 use vireo_prover::is_notice_within_limits;
 use vireo_runtime::Priority;
 
+pub(crate) use self::missing_notices::UnsyncedTrade;
 use self::{
     counterparties::{Backing, COUNTERPARTY_INDEX, find_counterparty_gateway},
     defence::OwnClaims,

@@ -143,6 +143,53 @@ fn archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_dow
     check_quotes_after_long_outage(true);
 }
 
+#[test]
+fn archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced() {
+    for is_notice_lost in [true, false] {
+        let (mut fixture, gateway) =
+            (Fixture::new(4).with_auction_archive().fund_members(), get_gateway(CLIENT));
+        fixture.run_for(3_000);
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            let is_notice = matches!(envelope.decode(), Ok(vireo_market::messages::ToMember::Matched { .. }));
+            !(is_notice_lost && is_notice && envelope.peer == gateway)
+        });
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement("a", DEALERS[1]);
+        crate::faults::write_checkpoint(&mut fixture);
+
+        fixture.simulation.crash_node(gateway);
+        // A power loss drops the archive's unsynced entries.
+        std::fs::remove_dir_all(fixture.get_archive_directory()).unwrap();
+        fixture.simulation.set_message_filter(|_, _| true);
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(3_000);
+        fixture.simulation.crash_node(gateway);
+
+        let events = fixture.committee.list_events();
+        let trades = events.iter().filter_map(|event| match event {
+            Event::TradeSettled(effects) => Some(&**effects),
+            _ => None,
+        });
+        let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+        assert!(!notices.is_empty(), "the quotes are lost, with is_notice_lost {is_notice_lost}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "ended as Failed { failure: QuoteTimeout")]
+fn trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk() {
+    let mut fixture = Fixture::new_funded(7);
+    fixture.run_for(3_000);
+    fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    fixture.run_for(300);
+
+    let order = NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_long_order("a") };
+    fixture.submit_order(&order).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
 fn check_quotes_after_long_outage(are_venues_restarted: bool) {
     let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
     fixture.run_for(3_000);
