@@ -22,6 +22,9 @@ estimate of ledger time, which starts from a header that can be half a second ol
 A header is older than that while leaders fail, so each periodic write also carries the latest expiry that its gateway has declined, or may decline before the next. That costs a dealer with an outdated log the auctions of
 up to 1.5 s. A plain margin of 3 s was tried first, and lost a best quote in the simulator's seed 17. The tests end with `from_an_old_header`.
 
+That widened a cost of withholding, which an independent model tester saw after a halt: an order with no other quote ended as `quote_timeout`. A venue now also treats a signed timeout within 10 s of its gateway's
+reconnection as an outage, so the client's gateway repeats the auction (`trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk`). An auction that another dealer wins is not repeated.
+
 In a halt without a quorum neither works: no node stores the bound, and clients' estimates run up to 11 s ahead of the last header. Only withholding every request for that long after each loss of a disk would cover it.
 `sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum` is expected to fail.
 

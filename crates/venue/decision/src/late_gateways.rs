@@ -37,7 +37,7 @@ pub(crate) struct GatewayPair {
 
 struct Outage {
     start_ms: u64,
-    has_reconnected: bool,
+    reconnected_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -130,19 +130,23 @@ impl LateGateways {
         self.outages.get(gateway).is_some_and(|outage| now_ms < outage.start_ms + RESTART_WINDOW_MS)
     }
 
+    /// Returns whether the gateway may time out requests that a lost part of its log could have answered.
+    pub fn is_recovering(&self, now_ms: u64, gateway: &PublicKey) -> bool {
+        (self.outages.get(gateway).and_then(|outage| outage.reconnected_ms))
+            .is_some_and(|time_ms| now_ms < time_ms + RESTART_WINDOW_MS)
+    }
+
     /// Returns whether the connection ends an outage.
-    pub fn handle_connect(&mut self, peer: PublicKey) -> bool {
+    pub fn handle_connect(&mut self, now_ms: u64, peer: PublicKey) -> bool {
         self.silent_since_ms.remove(&peer);
-        self.outages
-            .get_mut(&peer)
-            .is_some_and(|outage| !std::mem::replace(&mut outage.has_reconnected, true))
+        self.outages.get_mut(&peer).is_some_and(|outage| outage.reconnected_ms.replace(now_ms).is_none())
     }
 
     /// Each failed dial repeats the disconnect, and starts no new outage.
     pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
         self.heartbeat_times_ms.remove(&gateway);
-        if self.outages.get(&gateway).is_none_or(|outage| outage.has_reconnected) {
-            self.outages.insert(gateway, Outage { start_ms: now_ms, has_reconnected: false });
+        if self.outages.get(&gateway).is_none_or(|outage| outage.reconnected_ms.is_some()) {
+            self.outages.insert(gateway, Outage { start_ms: now_ms, reconnected_ms: None });
         }
     }
 }

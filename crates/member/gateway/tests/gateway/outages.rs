@@ -176,18 +176,20 @@ fn archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced
 }
 
 #[test]
-#[should_panic(expected = "ended as Failed { failure: QuoteTimeout")]
 fn trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk() {
-    let mut fixture = Fixture::new_funded(7);
-    fixture.run_for(3_000);
-    fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
-    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
-    fixture.run_for(300);
+    for downtime_ms in [0, 15_000] {
+        let mut fixture = Fixture::new_funded(7);
+        fixture.run_for(3_000);
+        fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
+        fixture.run_for(downtime_ms);
+        fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+        fixture.run_for(300);
 
-    let order = NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_long_order("a") };
-    fixture.submit_order(&order).unwrap();
+        let order = NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_long_order("a") };
+        fixture.submit_order(&order).unwrap();
 
-    fixture.wait_for_settlement("a", DEALERS[1]);
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
 }
 
 fn check_quotes_after_long_outage(are_venues_restarted: bool) {
