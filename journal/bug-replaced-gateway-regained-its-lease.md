@@ -22,6 +22,8 @@
   failure in its first 17 s plus the quote timeout. So a gateway signs attempts and renews their leases only for 8 s from the start of such a write. After a longer gap it lists
   every node's registers again, and applies a replacement's pages once 11 nodes are read. If over five nodes list nothing, or older versions than before, it cannot know, and expires its open orders.
   A gateway that has also lost its lease in such a gap shows no request until that write, since the replacement may have turned a kill switch on.
+  A delta can go to a register that the replacement has not written, so that proof also needs a new list of versions. A node keeps one connection for each key, so a replacement that reaches it disconnects the old process.
+  That process lists a node again before it writes there, after each disconnection, each return of its lease and each gap of 8 s.
 - **Rejected:** a node that refuses every holder it does not remember would stop a correct gateway after a halt in which other nodes return than had failed.
   Expiring the orders after every gap would undo [an earlier fix](bug-order-expired-after-disconnection.md).
 - **Cost:** orders wait while a gateway cannot write to 11 nodes for 8 s, and for up to two more writes after that. If every copy is lost, the order's reason becomes `expired`.
