@@ -27,6 +27,9 @@ The fault first halts the ledger for about 30 s, until the timeouts of consensus
 delay, about 25 s, before they take new batches as fresh. Most orders of that first minute still expire. With fewer samples, a leader that resumes after a pause would propose
 stale batches, so `take_a_new_batch_as_fresh_directly_after_a_slowdown` is expected to fail.
 
+**Failed attempt at that first minute.** The median of the three samples, in place of the least, needs only two. With two syncs a second and one order a second for 110 s, 61 orders settled with it, and 59 and 27 in two runs without,
+on a shared machine. In each run at least 20 orders in a row expired at the start of the fault, and others long after it. So the samples are not the main cause, and the change was dropped, since two halts would then inflate the delay.
+
 **Rejected.** A wider margin for all, or one from the block intervals alone, would let a cancelled attempt trade later across a halt.
 
 **Cost.** On such a committee an order gets no attempt in its last 11 s. If the host's clock is also ahead, a cancelled attempt stays valid longer by that lead, at most 20 s there.

@@ -54,7 +54,7 @@ fn compute_spare_ms(context: &Context, tracked: &TrackedAuction) -> u64 {
 
 /// Returns whether the attempt lacks the time for a quote timeout of the signers after that of its coordinator.
 pub(crate) fn is_attempt_short(context: &Context, tracked: &TrackedAuction) -> bool {
-    compute_spare_ms(context, tracked) < context.committee.market.quote_timeout_ms + 2 * EXTENSION_STEP_MS
+    compute_spare_ms(context, tracked) < 2 * (context.committee.market.quote_timeout_ms + EXTENSION_STEP_MS)
 }
 
 /// Returns whether this member must not close the auction, because a missing response may be due to the outage that

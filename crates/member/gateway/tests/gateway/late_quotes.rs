@@ -533,3 +533,14 @@ fn close_no_auction_without_a_running_gateway_while_the_venues_are_slow() {
 
     fixture.wait_for_settlement("b", DEALERS[1]);
 }
+
+#[test]
+fn leave_a_short_lived_order_its_time_for_settlement_despite_a_running_gateway_that_never_responds() {
+    let mut fixture = Fixture::new_funded(1);
+    hold_venue_messages(&mut fixture, DEALERS[1]);
+    fixture.start_order(&NewOrder { lifetime_ms: Some(4_600), ..create_order("a", MILLION, Mode::Proven) });
+
+    fixture.run_for(4_600 - vireo_market::messages::SETTLEMENT_RESERVE_MS + 300);
+
+    assert_eq!(fixture.auctions.len(), 1, "the signers' quote timeout has followed the coordinator's");
+}
