@@ -77,6 +77,7 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_prover::CertifiedBatch>();
     fuzz_decoder::<vireo_prover::BodyMessage>();
     fuzz_decoder::<messages::CertificateRequest>();
+    fuzz_decoder::<messages::Heartbeat>();
     fuzz_decoder::<vireo_settlement::PeerMessage>();
     fuzz_decoder::<vireo_settlement::HistoryMessage>();
     fuzz_decoder::<vireo_decision::peer::PeerMessage>();

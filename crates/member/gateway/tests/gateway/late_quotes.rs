@@ -544,3 +544,14 @@ fn leave_a_short_lived_order_its_time_for_settlement_despite_a_running_gateway_t
 
     assert_eq!(fixture.auctions.len(), 1, "the signers' quote timeout has followed the coordinator's");
 }
+
+#[test]
+#[should_panic(expected = "one gateway has delayed the order by several auctions")]
+fn trade_in_the_first_auction_beside_a_running_gateway_that_never_responds() {
+    let mut fixture = Fixture::new_funded(1);
+    hold_venue_messages(&mut fixture, DEALERS[0]);
+
+    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[1]);
+
+    assert!(latency_ms < 4_500, "one gateway has delayed the order by several auctions");
+}
