@@ -23,4 +23,4 @@ The seed, the timeout and the expected report are unchanged. At a load average o
 
 **Test.** `detect_the_fork_that_six_liars_cause`.
 
-**The stored-network test** also failed once under load, without a log. It passed four of four runs at that load, so its cause is unknown.
+**The stored-network test** also [failed once under load](bug-stored-network-test-raced-its-window.md).

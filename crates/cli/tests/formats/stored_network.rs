@@ -112,10 +112,18 @@ pub fn start_backdated_nodes(
     list_settlement_nodes().map(spawn_node).collect()
 }
 
+/// Returns the nullifier of a new claim. The stored challenge window is 5 s, which leaves time for only a few commands.
+fn open_claim(test: &TestNetwork, order_id: &str) -> String {
+    let mut row = submit_order(test, order_id, "--mode optimistic --no-wait");
+    wait_until(|| {
+        row = read_order(test, order_id);
+        row["status"] == "pending"
+    });
+    row["nullifier"].as_str().unwrap().to_owned()
+}
+
 fn settle_challenged_claim(test: &TestNetwork, order_id: &str) {
-    submit_order(test, order_id, "--mode optimistic --no-wait");
-    wait_until(|| read_order(test, order_id)["status"] == "pending");
-    test.run_vireo(&format!("trade challenge {}", read_order(test, order_id)["nullifier"].as_str().unwrap()));
+    test.run_vireo(&format!("trade challenge {}", open_claim(test, order_id)));
     wait_until(|| read_order(test, order_id)["status"] == "settled");
 }
 
@@ -226,10 +234,18 @@ fn convert_value_dates(statement: &str) -> String {
 }
 
 pub fn apply_change(test: &TestNetwork, proposal: &str) {
+    sign_change(test, proposal);
+    submit_change(test);
+}
+
+fn sign_change(test: &TestNetwork, proposal: &str) {
     test.run_vireo(&format!("change propose --output next.json {proposal}"));
     for index in 0..3 {
         test.run_vireo(&format!("change sign next.json --key net/keys/operator-{index}.key {GENESIS} --yes"));
     }
+}
+
+fn submit_change(test: &TestNetwork) {
     test.run_vireo("change submit next.json");
     fs::remove_file(test.get_path("next.json")).unwrap();
 }
@@ -294,9 +310,9 @@ async fn check_spent_nullifiers(test: &TestNetwork) {
 
 /// Adopts the latest rules while a claim is pending, and then uses each kind of proof.
 fn check_adopted_rules(test: &TestNetwork) {
-    submit_order(test, "straddling", "--mode optimistic --no-wait");
-    wait_until(|| read_order(test, "straddling")["status"] == "pending");
-    apply_change(test, "adopt-rules");
+    sign_change(test, "adopt-rules");
+    open_claim(test, "straddling");
+    submit_change(test);
     apply_change(test, "change-calendar --time-zone America/New_York");
 
     assert_eq!(submit_order(test, "adopted", "--mode proven")["status"], "settled");
@@ -330,11 +346,10 @@ fn list_submissions(test: &TestNetwork, history_file: &str, scheme: ProofScheme)
 /// Switches to the `bits` scheme while a claim is pending, and then uses each kind of proof.
 fn check_adopted_proof_scheme(test: &TestNetwork) {
     test.run_vireo(&format!("issuer deposit --id before-bits --to {CLIENT} --asset USD --amount 5000"));
-    submit_order(test, "before-bits", "--mode optimistic --no-wait");
-    wait_until(|| read_order(test, "before-bits")["status"] == "pending");
-    apply_change(test, "adopt-rules --proof-scheme bits");
-    let nullifier = read_order(test, "before-bits")["nullifier"].take();
-    test.run_vireo(&format!("trade challenge {}", nullifier.as_str().unwrap()));
+    sign_change(test, "adopt-rules --proof-scheme bits");
+    let nullifier = open_claim(test, "before-bits");
+    submit_change(test);
+    test.run_vireo(&format!("trade challenge {nullifier}"));
 
     assert_eq!(submit_order(test, "bits", "--mode proven")["status"], "settled");
     settle_challenged_claim(test, "bits-claim");
