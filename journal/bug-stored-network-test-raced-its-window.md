@@ -10,4 +10,4 @@ and `open_the_stored_network_and_continue_trading` failed. The product was right
 
 **Cost.** None for the product.
 
-**Test.** That test, with the same pauses.
+**Test.** `open_the_stored_network_and_continue_trading` passed one run with the same pauses.

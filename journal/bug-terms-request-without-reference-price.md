@@ -10,4 +10,6 @@
 
 **Rejected.** Omitting `quantity` would break programs that follow the released schema.
 
+**Cost.** Not measured.
+
 **Test.** `show_a_terms_amount_of_a_pair_without_a_reference_price`.
