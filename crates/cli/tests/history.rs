@@ -96,6 +96,8 @@ fn back_up_running_nodes(test: &TestNetwork) {
 }
 
 fn refuse_unsafe_restores(test: &TestNetwork) {
+    let mut command = test.create_command("backup verify backups/settlement-0");
+    assert!(command.env("TMPDIR", test.get_path("absent")).status().unwrap().success());
     let config = format_config("settlement-0");
     test.check_error(
         &format!("backup restore backups/settlement-0 {config}"),

@@ -11,8 +11,7 @@ use std::{
     collections::BTreeMap,
     fs, io,
     ops::RangeInclusive,
-    os::unix::fs::symlink,
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -30,7 +29,6 @@ use lsm_tree::{
 use parking_lot::{Mutex, MutexGuard};
 use vireo_protocol::{Nullifier, wire::encode};
 use vireo_runtime::{create_private_directory, sync_directory};
-use walkdir::WalkDir;
 
 use crate::error::{Result, StoreError, decode};
 
@@ -175,15 +173,16 @@ fn discard_unlisted_tables(directory: &Path) -> io::Result<()> {
 }
 
 /// Checks the file that lists a tree's tables against the checksum that lsm-tree records but does not verify. It would
-/// delete each table that a damaged list omits.
-fn verify_version_file(directory: &Path) -> Result<()> {
+/// delete each table that a damaged list omits. Returns that file's path, if the tree has one.
+fn verify_version_file(directory: &Path) -> Result<Option<PathBuf>> {
     let path = directory.join(CURRENT_VERSION_FILE);
     let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.map_err(|source| StoreError::Io { path: path.clone(), source })?,
     };
     let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&path.to_string_lossy(), &bytes)?;
-    verify_checksum(directory.join(format!("v{version}")), checksum)
+    let path = directory.join(format!("v{version}"));
+    verify_checksum(path.clone(), checksum).map(|()| Some(path))
 }
 
 fn verify_checksum(path: PathBuf, checksum: u128) -> Result<()> {
@@ -195,30 +194,29 @@ fn verify_checksum(path: PathBuf, checksum: u128) -> Result<()> {
     }
 }
 
-/// Checks every table of the store's tables in `directory` against its checksum, and changes no file.
+/// Returns the id and the checksum of each table in lsm-tree's version file `path`.
 ///
-/// Opening a tree deletes its unlisted files, so it opens a temporary directory of links.
+/// lsm-tree shows them only by opening the tree, which deletes its unlisted files.
+fn list_table_checksums(path: &Path) -> io::Result<Vec<(u64, u128)>> {
+    let archive = sfa::Reader::new(path).map_err(io::Error::other)?;
+    let mut reader = archive.toc().section(b"tables").ok_or(io::ErrorKind::InvalidData)?.buf_reader(path)?;
+    let mut checksums = Vec::new();
+    for _level in 0..u8::deserialize_reader(&mut reader)? {
+        for _run in 0..u8::deserialize_reader(&mut reader)? {
+            let tables = Vec::<(u64, u8, u128, SeqNo)>::deserialize_reader(&mut reader)?;
+            checksums.extend(tables.into_iter().map(|(id, _checksum_type, checksum, _)| (id, checksum)));
+        }
+    }
+    Ok(checksums)
+}
+
+/// Checks each table of the store's tables in `directory` against its checksum, and writes no file.
 pub fn verify_tables(directory: &Path) -> Result<()> {
-    let create_links = || {
-        let (source, links) = (path::absolute(directory)?, tempfile::tempdir()?);
-        for entry in WalkDir::new(&source).min_depth(1).follow_links(true) {
-            let entry = entry?;
-            let link = links.path().join(entry.path().strip_prefix(&source).expect("it is below source"));
-            if entry.file_type().is_dir() { fs::create_dir(link)? } else { symlink(entry.path(), link)? }
-        }
-        io::Result::Ok(links)
-    };
-    let links = create_links().map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
-    for settings in [LIVE_SETTINGS, PERMANENT_SETTINGS] {
-        let tree_directory = directory.join(settings.directory_name);
-        // The store rebuilds such a tree from its log.
-        if !tree_directory.join(CURRENT_VERSION_FILE).exists() {
-            continue;
-        }
-        verify_version_file(&tree_directory)?;
-        for table in Tree::open(links.path(), &settings)?.tree.current_version().iter_tables() {
-            let path = tree_directory.join("tables").join(table.id().to_string());
-            verify_checksum(path, table.checksum().into_u128())?;
+    for tree in [LIVE_SETTINGS, PERMANENT_SETTINGS].map(|settings| directory.join(settings.directory_name)) {
+        // The store rebuilds a tree without one from its log.
+        let Some(path) = verify_version_file(&tree)? else { continue };
+        for (id, checksum) in list_table_checksums(&path).map_err(|source| StoreError::Io { path, source })? {
+            verify_checksum(tree.join("tables").join(id.to_string()), checksum)?;
         }
     }
     Ok(())
