@@ -6,6 +6,6 @@
 
 **Fix.** A new order carries the height. Each `overloaded` halves the page.
 
-**Cost.** An order waits for a lagging gateway. After an overload, a list continues with smaller pages.
+**Cost.** An order waits for a lagging gateway. Directly after a settled trade, an independent model tester measured 60 to 120 ms for a submission instead of 10 to 20 ms, in one run of 12 orders on a loaded machine. After an overload, a list continues with smaller pages.
 
 **Tests.** `test_submit_an_order_with_the_tracked_min_height` and `test_halve_a_page_that_exceeds_the_memory_of_the_gateway`.
