@@ -13,6 +13,9 @@
   `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute` tests it.
 - **A checkpoint:** an independent model tester noted that no restart reads a trade before a checkpoint again, although its notice may be still missing, or unsynced at a power loss. Each checkpoint now comes with a
   log record of those trades, and of those whose notices are under 5 s old, at about 75 bytes each. `gateway::archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced` tests it.
+- **A partition:** an independent model tester of the operator's tools cut a gateway off from its venue, but not from the ledger, for 50 s. It read the trade at once, and its time for fetching ended inside the partition.
+  It now fetches until five members have responded, and for the same period after the last one's first denial. Up to 8,192 trades stay without responses, so those of a venue that never returns are requested every 500 ms for good.
+  `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_for_a_minute` tests it.
 - **Not fixed:** the venue's kept notices are in memory, so they are lost if all of the venue's nodes that have them restart. A node's log is pruned by time, so they need a store of their own, which was not built.
   `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down` is expected to fail.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`, and the same for a claim.

@@ -249,7 +249,10 @@ impl GatewayCore {
                     (None, _) => {}
                 }
             }
-            ToMember::Unsigned { claims } => watcher.add_denials(sender, &claims),
+            ToMember::Unsigned { claims } => {
+                watcher.missing_notices.add_denials(context, sender, &claims);
+                watcher.add_denials(sender, &claims)
+            }
             ToMember::Late { quotes } => {
                 for (order_digest, dealer) in quotes {
                     if let Some(dealer) = context.accounts.find_account(&dealer) {

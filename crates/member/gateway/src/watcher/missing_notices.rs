@@ -23,6 +23,8 @@ use crate::{
 
 /// How long a recorded notice counts as unsynced. It is several times the archive's delay.
 const UNSYNCED_DURATION_MS: u64 = 5_000;
+/// The most trades that stay beyond the retention period for lack of responses. A decision node keeps fewer notices.
+const MAX_UNANSWERED_TRADES: usize = 8_192;
 
 /// A trade's digest, nullifier, venue and ledger time.
 pub(crate) type UnsyncedTrade = (Digest, Nullifier, VenueId, u64);
@@ -32,11 +34,13 @@ struct MissingNotice {
     venue: VenueId,
     /// The ledger time of the trade.
     settled_ms: u64,
-    /// The ledger time at which the gateway read the trade.
+    /// The ledger time at which the gateway read the trade, or the latest member's first denial of it.
     read_ms: u64,
     fetch_count: u32,
     /// A bit for each member whose notice has been archived.
     senders: u8,
+    /// A bit for each member that no longer has the trade's batch. It may still send the notice.
+    denying_members: u8,
 }
 
 #[derive(Default)]
@@ -73,7 +77,15 @@ impl MissingNotices {
             let read_ms = context.estimate_ledger_time_ms();
             self.trades.insert(
                 trade_digest,
-                MissingNotice { nullifier, venue, settled_ms, read_ms, fetch_count: 0, senders: 0 },
+                MissingNotice {
+                    nullifier,
+                    venue,
+                    settled_ms,
+                    read_ms,
+                    fetch_count: 0,
+                    senders: 0,
+                    denying_members: 0,
+                },
             );
         }
     }
@@ -100,7 +112,15 @@ impl MissingNotices {
         self.trades.extend(trades.into_iter().map(|(trade_digest, nullifier, venue, settled_ms)| {
             (
                 trade_digest,
-                MissingNotice { nullifier, venue, settled_ms, read_ms: 0, fetch_count: 0, senders: 0 },
+                MissingNotice {
+                    nullifier,
+                    venue,
+                    settled_ms,
+                    read_ms: 0,
+                    fetch_count: 0,
+                    senders: 0,
+                    denying_members: 0,
+                },
             )
         }));
     }
@@ -130,6 +150,19 @@ impl MissingNotices {
         }
     }
 
+    pub fn add_denials(&mut self, context: &Context, sender: DecisionNode, nullifiers: &[Nullifier]) {
+        let nullifiers: BTreeSet<_> = nullifiers.iter().collect();
+        for trade in self.trades.values_mut() {
+            if trade.venue == sender.venue
+                && trade.denying_members & 1 << sender.index == 0
+                && nullifiers.contains(&trade.nullifier)
+            {
+                trade.denying_members |= 1 << sender.index;
+                trade.read_ms = context.estimate_ledger_time_ms();
+            }
+        }
+    }
+
     pub fn handle_complete(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_search_started, true) {
             self.trades.values_mut().for_each(|trade| trade.read_ms = context.estimate_ledger_time_ms());
@@ -141,7 +174,17 @@ impl MissingNotices {
         };
         *next_fetch_ms = context.now_ms + MAX_CHECK_INTERVAL_MS;
         let min_read_ms = get_min_settled_ms(context);
-        self.trades.retain(|_, trade| trade.read_ms >= min_read_ms);
+        let mut unanswered_count = 0;
+        self.trades.retain(|_, trade| {
+            if trade.read_ms >= min_read_ms {
+                return true;
+            }
+            // A venue that is unreachable keeps the notice for this gateway.
+            let is_unanswered =
+                ((trade.senders | trade.denying_members).count_ones() as usize) < DECISION_QUORUM;
+            unanswered_count += usize::from(is_unanswered);
+            is_unanswered && unanswered_count <= MAX_UNANSWERED_TRADES
+        });
         let mut trades: Vec<_> = self.trades.iter_mut().collect();
         trades.sort_by_key(|(_, trade)| (trade.fetch_count, trade.settled_ms));
         let mut fetches = BTreeMap::<_, Vec<_>>::new();

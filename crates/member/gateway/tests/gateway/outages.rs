@@ -144,6 +144,35 @@ fn archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_dow
 }
 
 #[test]
+fn archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_for_a_minute() {
+    let (mut fixture, gateway) = (Fixture::new(4).with_auction_archive().fund_members(), get_gateway(CLIENT));
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    let decision_nodes: Vec<_> =
+        fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+    // A simulated partition closes no connection, so a restart stands in for the transport's timeout.
+    fixture.simulation.crash_node(gateway);
+    fixture.run_until(|fixture| fixture.count_trades() == 1);
+    fixture.simulation.set_partition(&[&[gateway], &decision_nodes]);
+    fixture.simulation.restart_node(gateway);
+
+    fixture.run_for(60_000);
+    fixture.simulation.heal_partition();
+    fixture.run_for(3_000);
+    fixture.simulation.crash_node(gateway);
+
+    let events = fixture.committee.list_events();
+    let trades = events.iter().filter_map(|event| match event {
+        Event::TradeSettled(effects) => Some(&**effects),
+        _ => None,
+    });
+    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    assert!(!notices.is_empty(), "the gateway stopped fetching the quotes");
+}
+
+#[test]
 fn archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced() {
     for is_notice_lost in [true, false] {
         let (mut fixture, gateway) =
