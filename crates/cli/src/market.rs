@@ -1,6 +1,6 @@
 //! `vireo market`: the members, instruments and business date as a directory knows them, and the daily prices.
 
-use std::path::PathBuf;
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -96,7 +96,7 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             let publication = fetched.history.publication.clone();
             let market =
                 publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market);
-            UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
+            merge_and_save_market(&network, &market)?;
             print_market(&market, format)
         }
         MarketCommand::Prices { network, format } => {
@@ -105,6 +105,16 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
         MarketCommand::PublishPrices(arguments) => publish_prices(arguments).await,
         MarketCommand::CreatePublisherKey { output } => create_key_file(&output),
     }
+}
+
+/// Saves `market` in the directory, with whatever a concurrent command has saved since `market` was loaded.
+pub fn merge_and_save_market(network: &NetworkFiles, market: &Market) -> Result<()> {
+    // The updates file is replaced on each write, so the lock is on the market file.
+    let path = network.layout.get_market_file();
+    let _lock = (File::open(&path).and_then(|file| file.lock().map(|()| file)))
+        .with_context(|| format!("cannot lock {}", path.display()))?;
+    let mut file = UpdatesFile::in_directory(network.layout.get_directory());
+    file.save_market(&file.update_market(market.clone())?)
 }
 
 pub fn create_publisher(network: &NetworkFiles) -> Publisher<'_> {
@@ -146,7 +156,7 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
     let (market, Delivery { stored_count, holder_count }) = create_publisher(&network)
         .publish_prices(market, &signing_key, SystemClock.get_unix_time_ms(), count_changes)
         .await?;
-    UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
+    merge_and_save_market(&network, &market)?;
     arguments.format.print_result(
         &json!({
             "price_count": price_count,

@@ -5,11 +5,10 @@ use jiff::{Timestamp, civil::Time};
 use vireo_market::{
     CommittedUpdate, MAX_ROLL_DAYS, Market, MarketChange, MarketUpdate, RollResolver, RollSchedule,
 };
-use vireo_market_sync::{MarketStore, UpdatesFile};
 use vireo_reports::format_time;
 use vireo_runtime::{SystemClock, WallClock};
 
-use crate::{connection::NetworkFiles, output::InvalidArgument};
+use crate::{connection::NetworkFiles, market::merge_and_save_market, output::InvalidArgument};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -106,7 +105,7 @@ pub async fn advance_market(
         let Some(height) = progress.missing_height else { break };
         resolver.add_header(&market, ledger.read_header(height).await?);
     }
-    UpdatesFile::in_directory(network.layout.get_directory()).save_market(&market)?;
+    merge_and_save_market(network, &market)?;
     Ok(market)
 }
 

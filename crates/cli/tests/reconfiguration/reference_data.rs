@@ -1,6 +1,6 @@
 //! Daily prices, corrections and the calendar, on real processes.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, io::Write, process::Command, time::Duration};
 
 use serde_json::Value;
 use vireo_commands::change::{ChangeFile, write_change_file};
@@ -164,6 +164,47 @@ fn keep_the_prices_of_every_concurrent_publication() {
             rows.as_array().unwrap().iter().rev().take(COMMAND_COUNT).map(|row| &row["reference_price"]);
         assert_eq!(Vec::from_iter(prices), [price; COMMAND_COUNT]);
     }
+}
+
+#[test]
+fn keep_a_market_update_that_is_saved_during_a_publication() {
+    let test = start_sandbox(1);
+    assert!(Command::new("mkfifo").arg(test.get_path("prices.csv")).status().unwrap().success());
+    let mut command =
+        test.create_command("market publish-prices --prices prices.csv --timeout 180").spawn().unwrap();
+    // This blocks until the command, which has loaded the market by then, opens the pipe.
+    let mut pipe = fs::File::options().write(true).open(test.get_path("prices.csv")).unwrap();
+
+    test.apply_change("show-cover-prices");
+    let text = "instrument_id,reference_price\nNOTE-0,91\n";
+    // A command that starts again reads a regular file.
+    fs::write(test.get_path("next.csv"), text).unwrap();
+    fs::rename(test.get_path("next.csv"), test.get_path("prices.csv")).unwrap();
+    pipe.write_all(text.as_bytes()).unwrap();
+    drop(pipe);
+    assert!(command.wait().unwrap().success());
+
+    let history = &read_market(&test.get_path("net/market.json")).unwrap().history;
+    assert!(history.publication.is_some());
+    assert_eq!(history.updates.len(), 1, "the publication overwrote the update");
+}
+
+#[test]
+fn refuse_to_appoint_a_former_price_publisher() {
+    let test = start_sandbox(0);
+    let first_key = read_market(&test.get_path("net/market.json")).unwrap().price_publisher.unwrap();
+    let mut keys = vec![first_key.to_string()];
+    for index in 0..2 {
+        let key = test.run_vireo(&format!("market create-publisher-key --output {index}.key"));
+        test.apply_change(&format!("set-price-publisher {}", key.trim()));
+        keys.push(key.trim().to_owned());
+    }
+
+    let format_proposal = |key| format!("change propose --output again.json set-price-publisher {key}");
+    for key in &keys[..2] {
+        test.check_error(&format_proposal(key), 2, "former price publisher");
+    }
+    test.run_vireo(&format_proposal(&keys[2]));
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# A price publication removed a market update from the directory
+
+**Found by** a developer, by reading the code.
+
+**Symptom.** `market publish-prices` overlapped `change submit` in one directory, and `market-updates.json` then lacked the change's update. The nodes kept it.
+
+**Cause.** Each command saved the market that it had loaded at its start, with only its own additions.
+
+**Fix.** Every command that saves the file locks `market.json`, applies what the file holds by then, and writes the result.
+
+**Test.** `keep_a_market_update_that_is_saved_during_a_publication`.
