@@ -9,4 +9,4 @@
 **Rejected.** Signing the appointment would invalidate stored publications, and voiding the update at the nodes would change how stored history replays.
 So a second appointment that an earlier release proposed still applies, and its first publication supersedes the old ones.
 
-**Test.** `refuse_to_appoint_a_former_price_publisher`.
+**Test.** `refuse_to_appoint_a_former_price_publisher`. `refuse_a_discarded_publication_after_a_second_appointment` shows the remainder, and is expected to fail.

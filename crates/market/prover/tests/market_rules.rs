@@ -192,6 +192,21 @@ fn accept_only_later_publications_of_the_appointed_publisher() {
     assert_eq!(market.compute_collar_limit(&parse_text(BOND_ID), Side::Buy), expected);
 }
 
+#[test]
+#[should_panic(expected = "the discarded publication verifies again")]
+fn refuse_a_discarded_publication_after_a_second_appointment() {
+    let appoint_publisher =
+        |market: &Market, name| apply_change(market, MarketChange::SetPricePublisher(derive_test_key(name)));
+    let market = appoint_publisher(&create_market(), "publisher");
+    let key = SigningKey::from_secret(&derive_test_secret("publisher"));
+    let publication = Arc::new(market.sign_publication(ReferenceData::default(), 1_000, &key));
+    let market = market.apply_publication(publication.clone()).unwrap();
+
+    let market = appoint_publisher(&appoint_publisher(&market, "successor"), "publisher");
+
+    assert!(market.apply_publication(publication).is_none(), "the discarded publication verifies again");
+}
+
 fn create_correction(market: &Market, edit_terms: impl FnOnce(&mut BondInstrument)) -> MarketChange {
     let previous = market.instruments[0].clone();
     let mut bond = previous.get_bond_terms().unwrap().clone();
