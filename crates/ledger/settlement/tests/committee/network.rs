@@ -122,9 +122,13 @@ impl Network {
         let lock = NETWORK_LOCK.lock();
         let _ = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_env("VIREO_LOG")).try_init();
         raise_open_file_limit().unwrap();
-        let mut first_ports = PORT_RANGE.step_by(PORTS_PER_NETWORK);
-        let port_reservation =
-            first_ports.find_map(|port| TcpListener::bind(get_address(port)).ok()).unwrap();
+        let bind_port = |port| TcpListener::bind(get_address(port)).ok();
+        let reserve_block = |first_port: u16| {
+            let reservation = bind_port(first_port)?;
+            let mut node_ports = first_port + 1..first_port + PORTS_PER_NETWORK as u16;
+            node_ports.all(|port| bind_port(port).is_some()).then_some(reservation)
+        };
+        let port_reservation = PORT_RANGE.step_by(PORTS_PER_NETWORK).find_map(reserve_block).unwrap();
         let first_port = port_reservation.local_addr().unwrap().port() + 1;
         let directory = tempfile::tempdir().unwrap();
         let mut addresses = Addresses::default();
