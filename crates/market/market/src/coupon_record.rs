@@ -74,11 +74,14 @@ impl Coupon<'_> {
                 < period_days(self).min(period_days(recorded))
     }
 
-    /// Returns whether `recorded` ends after this period's start, and both start on one date or on their issue dates.
-    fn shares_start_with(&self, recorded: &Self) -> bool {
+    /// Returns whether `recorded` contains this period or shares its start, and this coupon does not cover the next one
+    /// under the terms of `recorded`. Two first periods share their start, whatever their issue dates.
+    fn is_prolonged_to(&self, recorded: &Self) -> bool {
         let is_first = |coupon: &Self| coupon.start_date == coupon.terms.issue_date;
-        recorded.date > self.start_date
-            && (recorded.start_date == self.start_date || (is_first(self) && is_first(recorded)))
+        let shares_start = recorded.date > self.start_date
+            && (recorded.start_date == self.start_date || (is_first(self) && is_first(recorded)));
+        (shares_start || (recorded.start_date <= self.start_date && recorded.date >= self.date))
+            && recorded.terms.list_coupons(recorded.date).next().is_none_or(|next| !self.covers_coupon(&next))
     }
 
     /// Returns whether trades under `terms` from `settlement_date` on are priced as the payment of this coupon implies.
@@ -241,9 +244,9 @@ impl Market {
             (Distribution { instrument: id.clone(), coupon_date: None }, recorded.record.coupon);
         // Only the earliest record counts, since a correction after it makes the next period a first one too.
         let is_prolonged = |announced: &Coupon| {
-            announced.shares_start_with(&coupon)
+            announced.is_prolonged_to(&coupon)
                 && (self.list_detached_coupons(id).iter())
-                    .find(|record| announced.shares_start_with(&record.coupon))
+                    .find(|record| announced.is_prolonged_to(&record.coupon))
                     .is_some_and(|record| record.coupon.date == coupon.date)
         };
         announcements.range(first_name..).take_while(|(name, _)| name.instrument == *id).any(

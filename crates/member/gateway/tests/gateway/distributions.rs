@@ -869,6 +869,31 @@ fn pay_only_the_announced_one_of_two_periods_that_were_each_the_first() {
 }
 
 #[test]
+fn pay_no_earlier_first_coupon_that_a_corrected_issue_date_adds_to_an_announced_one() {
+    let mut fixture = create_fixture(1);
+    set_first_period(&mut fixture, "2027-01-25", "2027-08-01");
+    announce_dated_coupon(&mut fixture, "2027-08-01");
+    set_first_period(&mut fixture, "2026-08-01", "2027-02-01");
+    roll_date(&mut fixture, "2027-02-01");
+
+    check_dealer_cash(&mut fixture, [0; 2]);
+}
+
+#[test]
+fn pay_an_announced_short_coupon_whose_period_a_correction_extends_at_both_ends() {
+    let mut fixture = create_fixture(1);
+    set_first_period(&mut fixture, "2027-01-25", "2027-02-01");
+    announce_dated_coupon(&mut fixture, "2027-02-01");
+    correct_bond(&mut fixture, |bond| {
+        (bond.issue_date, bond.first_coupon_date) = ("2026-02-15".parse().unwrap(), None);
+        bond.maturity_date = "2034-02-15".parse().unwrap();
+    });
+    roll_date(&mut fixture, COUPON_DATE);
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
+}
+
+#[test]
 fn pay_an_announced_short_coupon_of_a_seasoned_bond_whose_maturity_moves() {
     let mut fixture = create_fixture(1);
     correct_bond(&mut fixture, |bond| {
