@@ -17,6 +17,9 @@ ended, as an independent model review showed. Reserving them only at the cancell
 A model developer then found by reading that a restored open order released its notes once a new attempt had an answer, although the earlier one had none.
 An independent model review of that fix showed on real processes that an order also released them if its retry could not start, as near its deadline. It now holds them until an attempt is
 signed (`revoke_an_unanswered_attempt_whose_retry_cannot_start`).
+Another such review showed that a second coordinator's `Busy` counted as the venue's answer, although the paused leader still had the attempt. It no longer does if a member is silent, and the attempt
+has moved or was in a poll (`revoke_an_attempt_that_a_second_coordinator_has_refused_as_busy`). Counting every move or poll also held notes in auctions that are repeated for a late rival,
+and failed a test of those. A lying member, or one that is slow without being silent, can still trade such an attempt while its order's failure is provisional.
 
 **Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it.
 Revoking at every provisional failure would be simpler, but a match that a slow venue then makes counts against the client.

@@ -66,6 +66,8 @@ struct Path {
     /// The winner whose quote each member has reported as expired, by member index.
     expired_winners: BTreeMap<usize, PublicKey>,
     outcome: Option<AttemptOutcome>,
+    /// Whether a coordinator has refused the attempt as busy, while another member may still start its auction.
+    is_open_elsewhere: bool,
 }
 
 pub(super) struct Attempt {
@@ -98,6 +100,7 @@ impl Attempt {
             is_invalid_at: Default::default(),
             expired_winners: BTreeMap::new(),
             outcome: None,
+            is_open_elsewhere: false,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
         Self {
@@ -130,12 +133,12 @@ impl Attempt {
 
     /// Returns whether a venue has given no outcome, so that it may still start the auction.
     pub fn has_unresponsive_path(&self) -> bool {
-        self.paths.iter().any(|path| matches!(path.outcome, Some(AttemptOutcome::Unresponsive)))
+        self.paths.iter().any(Path::is_unresponsive)
     }
 
     /// Returns the venues that have not ended the attempt.
     pub fn list_unanswered_venues(&self) -> impl Iterator<Item = VenueId> {
-        let is_unanswered = |path: &&Path| matches!(path.outcome, None | Some(AttemptOutcome::Unresponsive));
+        let is_unanswered = |path: &&Path| path.outcome.is_none() || path.is_unresponsive();
         self.paths.iter().filter(is_unanswered).map(|path| path.venue)
     }
 
@@ -160,6 +163,8 @@ impl Attempt {
             OrderRefusal::Busy { retry_after_ms } if is_from_coordinator => {
                 let delay_ms = MAX_BUSY_DELAY_MS.min((*retry_after_ms).into());
                 context.venues.record_busy(sender.venue, context.now_ms + delay_ms);
+                path.is_open_elsewhere =
+                    context.venues.get_link(sender.venue).may_have_silent_recipient(&self.digest);
                 path.set_outcome(context, &self.digest, AttemptOutcome::Busy(sender));
             }
             OrderRefusal::Busy { .. } | OrderRefusal::Closed => {}
@@ -287,6 +292,10 @@ impl Attempt {
 }
 
 impl Path {
+    fn is_unresponsive(&self) -> bool {
+        self.is_open_elsewhere || matches!(self.outcome, Some(AttemptOutcome::Unresponsive))
+    }
+
     fn set_outcome(&mut self, context: &mut Context, order_digest: &Digest, outcome: AttemptOutcome) {
         context.venues.get_link(self.venue).remove_order(order_digest);
         self.outcome = Some(outcome);

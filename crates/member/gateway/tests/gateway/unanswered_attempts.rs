@@ -4,6 +4,7 @@ use std::{cell::RefCell, rc::Rc};
 
 use vireo_crypto::ProofScheme;
 use vireo_gateway::api::*;
+use vireo_market::messages::{OrderRefusal, ToMember, ToVenue, get_coordinator_index};
 use vireo_protocol::{
     Event, GenesisSpec, Mode, Parameters, VenueId,
     rpc::{LedgerRequest, LedgerResponse, SubmitStatus},
@@ -344,4 +345,40 @@ fn revoke_an_unanswered_attempt_whose_retry_cannot_start() {
 
         assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Expired, 0));
     }
+}
+
+#[test]
+fn revoke_an_attempt_that_a_second_coordinator_has_refused_as_busy() {
+    let (venue, mut fixture) = (find_first_venue(11), Fixture::new_funded(11));
+    let leader = get_decision_node(venue, get_coordinator_index(venue));
+    fixture.simulation.pause_node(leader);
+    let moved_order = Rc::new(RefCell::new(None));
+    let recorded_order = moved_order.clone();
+    // The other members acknowledge their rounds, but start no auction.
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        if let Ok(ToVenue::Orders { round, mut orders }) = envelope.decode()
+            && envelope.peer != leader
+            && let Some(order) = orders.pop()
+        {
+            recorded_order.replace(Some((envelope.peer, order)));
+            *envelope = Envelope::new(envelope.peer, &ToVenue::Orders { round, orders });
+        }
+        true
+    });
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    // A retry would prefer these notes.
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
+    fixture.run_until(|_| moved_order.borrow().is_some());
+    let (coordinator, order) = moved_order.take().unwrap();
+    let order_digest =
+        order.get_authorization().compute_digest(fixture.network.configuration.get_network_id());
+    let refusal = ToMember::Refused { order_digest, refusal: OrderRefusal::Busy { retry_after_ms: 100 } };
+    fixture.simulation.send_message(coordinator, Envelope::new(get_gateway(CLIENT), &refusal));
+    fixture.run_until(|_| moved_order.borrow().is_some());
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(500);
+    fixture.simulation.resume_node(leader);
+
+    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
 }
