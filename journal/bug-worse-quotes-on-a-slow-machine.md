@@ -51,6 +51,10 @@ but closed 41 without a response. None of those became a worse trade in that run
 
 The first runs' 4 to 5% and their `no_trade` failures were never reproduced, so it is not known which of these paths they took.
 
+**Failed first.** A restarted gateway sent heartbeats while it waited for a program that never reconnected. The venue then discarded a rival's timely quote, and the order failed if that rival did not quote again.
+An earlier tester's script of FIX quotes across a restart showed it in 4 of 4 runs. Such a gateway now sends none, so a program that returns after the venue's wait misses the auction.
+`trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` fails without that.
+
 **Rejected, not built.**
 - Counting any response as a sign of life. A backup has asked that gateway nothing before, and its request waits behind the backlog.
 - Heartbeats only while there are requests. They would show a venue when other venues ask that dealer.

@@ -9,7 +9,12 @@ use vireo_market::{
 };
 
 use super::Dealers;
-use crate::{accounts::AccountIndex, context::Context, event_buffer::MAX_POLL_WAIT_MS, front_end::Sessions};
+use crate::{
+    accounts::{Account, AccountIndex},
+    context::Context,
+    event_buffer::MAX_POLL_WAIT_MS,
+    front_end::Sessions,
+};
 
 /// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
 const GRACE_PERIOD_MS: u64 = 5_000;
@@ -35,7 +40,7 @@ impl Presence {
     }
 
     /// Returns whether an event that `key` has read reaches a program of `dealer`.
-    pub(super) fn reaches_program(&self, key: &PublicKey, dealer: &PublicKey) -> bool {
+    fn reaches_program(&self, key: &PublicKey, dealer: &PublicKey) -> bool {
         !self.front_end_keys.contains(key) || self.sessions.is_connected(dealer)
     }
 
@@ -54,15 +59,28 @@ impl Presence {
 
 impl Dealers {
     /// The times depend on no request, so they show nothing about other venues' auctions.
+    ///
+    /// None is sent while a dealer's program has yet to reconnect. It may never do so, and a venue that repeated an
+    /// auction for it would discard its rivals' quotes.
     pub fn send_heartbeats(&mut self, context: &mut Context) {
         if context.now_ms < self.answer_timers.next_heartbeat_ms {
             return;
         }
         self.answer_timers.next_heartbeat_ms = (context.now_ms + 1).next_multiple_of(HEARTBEAT_INTERVAL_MS);
-        let Context { accounts, market, configuration, effects, .. } = context;
-        let mut members =
-            accounts.iter().filter_map(|account| market.get_member_by_account(&account.keys.get_account()));
-        if members.any(|member| member.role == MemberRole::Dealer) {
+        let is_dealer = |account: &Account| {
+            (context.market.get_member_by_account(&account.keys.get_account()))
+                .is_some_and(|member| member.role == MemberRole::Dealer)
+        };
+        let dealers = Vec::from_iter(
+            context
+                .accounts
+                .iter()
+                .enumerate()
+                .filter(|(_, account)| is_dealer(account))
+                .map(|(index, _)| index),
+        );
+        if !dealers.is_empty() && !dealers.iter().any(|dealer| self.is_awaiting_program(context, *dealer)) {
+            let Context { configuration, effects, .. } = context;
             let venues = configuration
                 .venues
                 .iter()
@@ -70,6 +88,14 @@ impl Dealers {
                 .filter(|(_, venue)| configuration.is_venue_active(*venue));
             effects.outbox.broadcast(venues.flat_map(|(committee, _)| committee.decision_nodes), &Heartbeat);
         }
+    }
+
+    /// Returns whether the gateway has just restarted, and no program of `dealer` reads its events yet.
+    pub(super) fn is_awaiting_program(&self, context: &Context, dealer: AccountIndex) -> bool {
+        let account = context.accounts[dealer].keys.get_account();
+        let reaches_program =
+            |key| self.presence.as_ref().is_none_or(|presence| presence.reaches_program(key, &account));
+        self.is_recovering(context.now_ms) && !self.list_readers(context, dealer).iter().any(reaches_program)
     }
 
     /// Returns the API keys through which an answer of `dealer` may be on its way.

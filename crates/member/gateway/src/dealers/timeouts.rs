@@ -59,14 +59,10 @@ impl Dealers {
     ///
     /// After a restart that must include a program, which first has to reconnect.
     pub fn start_delivered_timers(&mut self, context: &Context) {
-        let is_recovering = self.is_recovering(context.now_ms);
         let mut undelivered_requests = std::mem::take(&mut self.answer_timers.undelivered_requests);
         undelivered_requests.retain(|&dealer, requests| {
-            let (account, readers) =
-                (context.accounts[dealer].keys.get_account(), self.list_readers(context, dealer));
-            let reaches_program =
-                |key| self.presence.as_ref().is_none_or(|presence| presence.reaches_program(key, &account));
-            let has_program = !is_recovering || readers.iter().any(reaches_program);
+            let readers = self.list_readers(context, dealer);
+            let has_program = !self.is_awaiting_program(context, dealer);
             let is_delivered =
                 |event_index| readers.iter().all(|key| context.events.is_acknowledged(key, event_index));
             while let Some((_, digest)) =

@@ -259,6 +259,22 @@ fn start_the_quote_timeout_when_the_program_reconnects_to_its_restarted_gateway(
 }
 
 #[test]
+fn trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway() {
+    let (mut fixture, gateway) = (create_dealer_outage(), get_gateway(DEALERS[1]));
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != gateway || envelope.channel != Channel::GatewayRequest
+    });
+    fixture.simulation.restart_node(gateway);
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(2_000);
+
+    // A repeated auction would get no quote.
+    fixture.prices.clear();
+
+    fixture.wait_for_settlement("b", DEALERS[0]);
+}
+
+#[test]
 fn resume_restored_orders_by_deadline() {
     const ORDER_COUNT: usize = 40;
     let mut fixture = Fixture::new(8);
