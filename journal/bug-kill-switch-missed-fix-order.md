@@ -20,3 +20,6 @@ behind by more than the restart took, its "off" relies on the marks alone.
 
 **Not changed.** A gateway on an empty or older disk that is told "off" before it has read the controls does not know that the switch was on, so the orders that it holds trade. Assuming "on" there would
 cancel held orders at every start at which a program sends a redundant "off".
+
+**Open.** Both gaps are reproduced in the simulation, and no fix of either has been tried. `trade_no_held_order_if_the_kill_switch_ends_on_an_empty_disk`, `trade_no_held_order_if_the_kill_switch_ends_on_an_older_disk`
+and `trade_no_unannounced_order_if_the_kill_switch_ends_at_a_start_with_a_late_host_clock` are expected to fail.

@@ -17,3 +17,6 @@ and cover no other delay.
 **Cost.** One more signed message for each such request, in a budget of its own at the relay. A silent dealer delays the reply by 0.2 s more. A rival's short lifetime can still end the extra wait.
 
 **Tests.** `show_a_price_from_the_end_of_the_dealers_quote_timeout_although_relays_have_delayed_its_request` and `wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time`.
+
+**Open.** `show_a_delayed_price_although_a_rivals_price_is_short_lived` is expected to fail: with two failed relays, a rival's lifetime of 2 s loses the price, and one of 10 s does not.
+The client's gateway cannot tell a delayed dealer from one that stalls, so a longer wait would cost the rival's price instead. No other design has been tried.

@@ -1,7 +1,7 @@
 //! A simulated network of one client and two dealers, driven through the member API.
 
 use std::{
-    cell::OnceCell,
+    cell::{Cell, OnceCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
@@ -34,6 +34,8 @@ pub const MILLION: u64 = 100_000_000;
 const STEP_MS: u64 = 5;
 const RESEND_INTERVAL_MS: u64 = 3_000;
 const TIMEOUT_MS: u64 = 60_000;
+
+pub type HostClock = fn(u64) -> u64;
 
 pub fn parse_member(name: &str) -> MemberId {
     name.parse().unwrap()
@@ -103,6 +105,8 @@ pub struct Fixture {
     proposed_auctions: ProposedAuctions,
     /// Whether the stand-in for the instruction quorums submits what the decision committees certify.
     pub is_instructing: bool,
+    /// The host clock that a gateway gets at its next start. It converts the time since that start to Unix time.
+    pub host_clock: Rc<Cell<HostClock>>,
     api_key: PublicKey,
     pub instruction_nodes: Vec<PublicKey>,
     calls: BTreeMap<u64, PendingCall>,
@@ -191,8 +195,9 @@ impl Fixture {
             )
         });
         let archive_directory = Rc::new(OnceCell::<tempfile::TempDir>::new());
+        let host_clock = Rc::new(Cell::<HostClock>::new(|now_ms| now_ms));
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
-            let archive_directory = archive_directory.clone();
+            let (archive_directory, host_clock) = (archive_directory.clone(), host_clock.clone());
             let (configuration, market) = (network.configuration.clone(), network.market.clone());
             simulation.add_node(get_gateway(member), move |startup| {
                 let host =
@@ -204,7 +209,7 @@ impl Fixture {
                     .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
                 let mut core = GatewayCore::new(node, market.clone(), file.clone())
                     .unwrap()
-                    .with_host_clock(|now_ms| now_ms);
+                    .with_host_clock(host_clock.get());
                 if let Some(directory) = archive_directory.get().filter(|_| member == CLIENT) {
                     core = core.with_auction_archive(directory.path(), None).unwrap();
                 }
@@ -230,6 +235,7 @@ impl Fixture {
             auctions: Vec::new(),
             proposed_auctions: ProposedAuctions::default(),
             is_instructing: true,
+            host_clock,
             api_key,
             calls: BTreeMap::new(),
             replies: BTreeMap::new(),

@@ -159,3 +159,79 @@ fn trade_an_order_that_follows_the_kill_switch_although_an_earlier_copy_arrives(
             .all(|status| !matches!(status.state, OrderState::Failed { .. }))
     );
 }
+
+/// Returns the number of trades that the submission of `order` causes.
+fn count_trades_of_order(mut fixture: Fixture, order: &NewOrder) -> usize {
+    fixture.submit_order(order).unwrap();
+    fixture.run_for(10_000);
+    fixture.count_trades()
+}
+
+fn turn_kill_switch_on(fixture: &mut Fixture) {
+    fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: true }).unwrap();
+}
+
+/// Holds an order while the kill switch is on, and turns it off before the gateway has read the controls.
+fn count_trades_of_held_order(fixture: Fixture) -> usize {
+    let call = Call::SetKillSwitch { member: parse_member(CLIENT), is_on: false };
+    let (fixture, order) = hold_order_in(fixture, vec![call]);
+    count_trades_of_order(fixture, &order)
+}
+
+#[test]
+#[should_panic(expected = "an order from before the end of the kill switch has traded")]
+fn trade_no_held_order_if_the_kill_switch_ends_on_an_empty_disk() {
+    let mut fixture = Fixture::new_funded(1);
+    turn_kill_switch_on(&mut fixture);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+
+    let trade_count = count_trades_of_held_order(fixture);
+
+    assert_eq!(trade_count, 0, "an order from before the end of the kill switch has traded");
+}
+
+#[test]
+#[should_panic(expected = "an order from before the end of the kill switch has traded")]
+fn trade_no_held_order_if_the_kill_switch_ends_on_an_older_disk() {
+    let mut fixture = Fixture::new_funded(1);
+    let old_disk = fixture.simulation.copy_disk(get_gateway(CLIENT));
+    turn_kill_switch_on(&mut fixture);
+    fixture.simulation.restore_disk(get_gateway(CLIENT), old_disk);
+
+    let trade_count = count_trades_of_held_order(fixture);
+
+    assert_eq!(trade_count, 0, "an order from before the end of the kill switch has traded");
+}
+
+const RESTART_TIME_MS: u64 = 20_000;
+
+/// Restarts the gateway with `host_clock`, and turns the kill switch off before the front end has recovered an order.
+fn count_trades_of_unannounced_order(host_clock: HostClock) -> usize {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.run_for(RESTART_TIME_MS - 1_000 - fixture.simulation.get_time_ms());
+    let order = receive_order(&fixture, "a");
+    turn_kill_switch_on(&mut fixture);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(RESTART_TIME_MS - fixture.simulation.get_time_ms());
+    fixture.host_clock.set(host_clock);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let request =
+        GatewayRequest(vec![(1 << 40, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: false })]);
+    fixture.simulation.send_message(derive_test_key("api"), Envelope::new(get_gateway(CLIENT), &request));
+    fixture.get_balances(CLIENT);
+    count_trades_of_order(fixture, &order)
+}
+
+#[test]
+#[should_panic(expected = "an order from before the end of the kill switch has traded")]
+fn trade_no_unannounced_order_if_the_kill_switch_ends_at_a_start_with_a_late_host_clock() {
+    assert_eq!(
+        count_trades_of_unannounced_order(|now_ms| RESTART_TIME_MS + now_ms),
+        0,
+        "trade_count with a correct host_clock"
+    );
+
+    let trade_count = count_trades_of_unannounced_order(|now_ms| RESTART_TIME_MS + now_ms - 5_000);
+
+    assert_eq!(trade_count, 0, "an order from before the end of the kill switch has traded");
+}

@@ -466,3 +466,40 @@ fn wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time() {
         assert_eq!(count_quotes(&answers), usize::from(has_rival_price));
     }
 }
+
+/// Returns the best dealer's answer as the client sees it. Two relays fail, and that dealer uses its quote timeout.
+fn request_delayed_price(rival_lifetime_ms: u64) -> PriceAnswer {
+    let (mut fixture, member) = (Fixture::new_funded(13), parse_member(DEALERS[1]));
+    let limits = DealerLimits { quote_lifetime_ms: Some(rival_lifetime_ms), ..Default::default() };
+    fixture
+        .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
+        .unwrap();
+    stop_relays(&mut fixture, 2);
+    fixture.prices.remove(DEALERS[1]);
+    let order = create_order("a", MILLION, Mode::Proven);
+    let call_id = fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+    let find_request_id = |fixture: &Fixture| {
+        fixture.events.iter().find_map(|event| match &event.kind {
+            EventKind::Request(request) if event.member == member => Some(request.request_id),
+            _ => None,
+        })
+    };
+    fixture.run_until(|fixture| find_request_id(fixture).is_some());
+    fixture.run_for(fixture.network.market.quote_timeout_ms - 100);
+    let (request_id, prices) = (find_request_id(&fixture).unwrap(), vec![1 << 40]);
+    let reply = fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None });
+    assert_eq!(reply, Ok(Reply::Quote(QuoteState::Sent)));
+    let Ok(Reply::Prices(mut report)) = fixture.wait_for_reply(call_id) else { panic!("expected prices") };
+    assert!(matches!(report.answers[0].1, PriceAnswer::Quoted { .. }), "the rival's price is missing");
+    report.answers.remove(1).1
+}
+
+#[test]
+#[should_panic(expected = "the client lacks a price that was sent before its deadline")]
+fn show_a_delayed_price_although_a_rivals_price_is_short_lived() {
+    assert_eq!(count_quotes(&[request_delayed_price(10_000)]), 1, "rival_lifetime_ms 10000");
+
+    let answer = request_delayed_price(2_000);
+
+    assert_ne!(answer, PriceAnswer::Unanswered, "the client lacks a price that was sent before its deadline");
+}
