@@ -221,6 +221,36 @@ fn trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk() {
     }
 }
 
+/// Restarts the only dealer's gateway 1 s into a halt of 15 s, and returns the final state of an order from 1 s before its end.
+fn submit_order_in_long_halt(is_wiped: bool) -> OrderState {
+    let (mut fixture, gateway) = (Fixture::new_funded(7), get_gateway(DEALERS[1]));
+    let settlement_nodes = fixture.network.configuration.settlement_nodes;
+    fixture.run_for(3_000);
+    fixture.committee.set_halted(true);
+    settlement_nodes[..6].iter().for_each(|node| fixture.simulation.pause_node(*node));
+    fixture.run_for(1_000);
+    if is_wiped {
+        fixture.simulation.wipe_node(gateway);
+    }
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(13_000);
+    fixture.start_order(&NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_long_order("a") });
+    fixture.run_for(1_000);
+    fixture.committee.set_halted(false);
+    settlement_nodes[..6].iter().for_each(|node| fixture.simulation.resume_node(*node));
+    fixture.wait_for_state("a", OrderStatus::is_final)
+}
+
+#[test]
+#[should_panic(expected = "on an empty disk the order ended as Failed { failure: QuoteTimeout")]
+fn trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt() {
+    for (is_wiped, disk) in [(false, "intact"), (true, "empty")] {
+        let state = submit_order_in_long_halt(is_wiped);
+
+        assert!(matches!(state, OrderState::Traded(_)), "on an {disk} disk the order ended as {state:?}");
+    }
+}
+
 fn check_quotes_after_long_outage(are_venues_restarted: bool) {
     let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
     fixture.run_for(3_000);
