@@ -32,6 +32,7 @@ The client now has at most 256 resubmissions in progress, and skips an order tha
 In one run each with that change, `overlapping-faults` passed and `kill-everything` had 1,077 short rows. The busiest client then received its statuses in multiples of 128, about
 two a half second: Tokio's budget let the client's task forward only that many in each turn of a busy thread. That task is now unconstrained (`queue_a_whole_batch_of_events_without_yielding`).
 Most rows of that run came later, at most 0.9 s short, while the machine worked off the backlog. Two runs without a fault, on 12 and 8 cores, had 688 and 899 short rows before the second change.
+With both changes, on `5b345dd`, `kill-everything` had 2,215 short rows and a run on 8 cores 1,032. So the second change showed no gain in one run each.
 
 **Not fixed** for a gateway that is paused or short of CPU. The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
 ([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.

@@ -48,12 +48,13 @@ but closed 41 without a response. None of those became a worse trade in that run
 | `f310274` | 12 | 12.3 ms | 248 of 100,000 |
 | `5bc5318` | 12 | 5.7 ms | 0 of 100,000 |
 | `5bc5318` | 8 | 16.7 ms | 0 of 75,000 |
+| `5b345dd` | 8 | 18.5 ms | 0 of 75,000 |
 
 The first runs' 4 to 5% and their `no_trade` failures were never reproduced, so it is not known which of these paths they took.
 
 **Failed first.** A restarted gateway sent heartbeats while it waited for a program that never reconnected. The venue then discarded a rival's timely quote, and the order failed if that rival did not quote again.
 An earlier tester's script of FIX quotes across a restart showed it in 4 of 4 runs. Such a gateway now sends none, so a program that returns after the venue's wait misses the auction.
-`trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` fails without that.
+`trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` fails without that. The gateway's other dealers lack its heartbeats meanwhile too.
 
 **Rejected, not built.**
 - Counting any response as a sign of life. A backup has asked that gateway nothing before, and its request waits behind the backlog.
