@@ -12,8 +12,8 @@ const MAX_LEADING_ROWS: usize = 100;
 /// An unknown column with one of these names, or whose name starts with `#`, is ignored.
 const COMMENT_COLUMNS: [&str; 7] =
     ["comment", "comments", "note", "notes", "remark", "remarks", "description"];
-/// A row above the header is a title unless it has the header's width, and this many values. Directly
-/// above the header, one for each required column is enough.
+/// A row above the header is data if it has this many values, and either the header's width or one for each required
+/// column. Directly above the header, its width and one for each required column are enough.
 const MIN_DATA_ROW_VALUES: usize = 4;
 
 pub(crate) struct Header {
@@ -119,16 +119,34 @@ impl Header {
         Err(source.create_row_error(self.start_offset, Some(index), message))
     }
 
-    /// Refuses a data row above the header, where sorting a sheet puts some.
+    fn has_required_columns(&self, schema: &[Column]) -> bool {
+        !self.fields.is_empty()
+            && schema.iter().all(|column| !column.is_required || self.find_field_index(*column).is_some())
+    }
+
+    /// Refuses a data row above the header, where sorting a sheet or concatenating files puts some.
     pub fn check_leading_rows(&self, source: &Source, schema: &[Column]) -> Result<(), InputError> {
+        let leading_text = &source.text[..self.start_offset];
+        for delimiter in DELIMITERS {
+            let rows = Self::list_candidates(leading_text, delimiter, schema);
+            let is_table = |pair: &&[Self]| {
+                pair[0].has_required_columns(schema) && !pair[1].has_required_columns(schema)
+            };
+            if let Some([first_header, _]) = rows.windows(2).find(is_table) {
+                return Err(first_header.create_difference_error(source, self.start_offset, None));
+            }
+        }
         let required_count = schema.iter().filter(|column| column.is_required).count();
-        let mut records = Records::new(&source.text[..self.start_offset], 0, self.delimiter);
+        let mut records = Records::new(leading_text, 0, self.delimiter);
         while let Some((position, record)) = records.read_next() {
             let value_count = record.iter().filter(|cell| !cell.trim().is_empty()).count();
             let is_adjacent = || source.find_line(position.0) + 1 == source.find_line(self.start_offset);
             let is_full =
                 value_count >= MIN_DATA_ROW_VALUES || (value_count >= required_count.max(2) && is_adjacent());
-            if record.len() == self.names.len() && is_full {
+            if is_full
+                && (record.len() == self.names.len()
+                    || value_count >= MIN_DATA_ROW_VALUES.max(required_count))
+            {
                 let message = format!(
                     "the row looks like data, but is above the header on line {}",
                     source.find_line(self.start_offset)
@@ -148,6 +166,27 @@ impl Header {
         self.fields
             .iter()
             .all(|&(column, index)| record.get(index).is_some_and(|cell| is_same_name(cell, column.name)))
+    }
+
+    /// Refuses a repetition of this header that renames an ignored column, whose values would then be ignored too.
+    pub fn check_repetition(
+        &self,
+        source: &Source,
+        offset: usize,
+        record: &StringRecord,
+    ) -> Result<(), InputError> {
+        match self.names.iter().zip(record).position(|(name, cell)| !is_same_name(name, cell)) {
+            Some(index) => Err(self.create_difference_error(source, offset, Some(index))),
+            None => Ok(()),
+        }
+    }
+
+    fn create_difference_error(&self, source: &Source, offset: usize, index: Option<usize>) -> InputError {
+        let message = format!(
+            "this header differs from the header on line {}; give all parts of the file the same columns and delimiter",
+            source.find_line(self.start_offset)
+        );
+        source.create_row_error(offset, index, message)
     }
 }
 

@@ -112,7 +112,9 @@ impl Table {
     ) -> Result<(), InputError> {
         let mut records = self.read_records();
         while let Some((position, record)) = records.read_next() {
-            if !self.header.is_repeated_in(record) {
+            if self.header.is_repeated_in(record) {
+                self.header.check_repetition(&self.source, position.0, record)?;
+            } else {
                 self.check_shape(position, record)?;
                 visit(&Row::new(self, position, record))?;
             }

@@ -41,6 +41,33 @@ fn refuse_every_lost_or_shifted_row_cell_and_column() {
 }
 
 #[test]
+fn refuse_concatenated_files_whose_headers_differ() {
+    let long_text = format!("id,amount,comment\n{}id,amount,price\nZ,2,99\n", "A,1,\n".repeat(100));
+    for (text, line, cause) in [
+        ("id,amount\nA,1\nid,amount,price\nB,2,99\n", 3, "differs from the header on line 1"),
+        ("id;amount\nA;1\n\nOrders\nid,amount,price\nB,2,99\n", 5, "differs from the header on line 1"),
+        ("id,amount,price\nA,1,99\nid,amount\nB,2\n", 3, "truncated"),
+        (
+            "id,amount,comment\nA,1,\nid,amount,value_date\nB,2,2027-02-01\n",
+            3,
+            "differs from the header on line 1",
+        ),
+        (&long_text, 102, "differs from the header on line 1"),
+        ("A,1,99,urgent\n\nid,amount,price\nB,2,99\n", 1, "above the header"),
+    ] {
+        let error = read_ids(text, &[]).expect_err(text);
+        assert_eq!(error.line, Some(line), "{error}");
+        assert!(error.message.contains(cause), "{error}");
+    }
+    for text in [
+        "Orders, Monday\n\nid,amount,note\nA,1,\n\u{feff}ID,Amount,Note\nB,2,\n",
+        "id,amount\nid,amount,price\nA,1,\nB,2,99\n",
+    ] {
+        assert_eq!(read_ids(text, &[]).unwrap(), ["A", "B"], "{text}");
+    }
+}
+
+#[test]
 fn ignore_comments_and_the_columns_that_the_user_names() {
     let text = "id,Notes,amount,# desk,Trader Name\nA,\"first, and\nsecond line\",1,rates,x\nB,,2,,\n";
     assert_eq!(read_ids(text, &["trader_name"]).unwrap(), ["A", "B"]);

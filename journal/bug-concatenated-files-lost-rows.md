@@ -1,0 +1,16 @@
+# Concatenated CSV files lost the rows of the first
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** `order submit-file` read two exports in one file, the second with one more optional column. It traded only the second, and exited with 0.
+
+**Cause.** The header is the row that names the most columns, and the rows above it were titles unless they had its width. The same reading showed a second loss: a repeated header was compared
+only in the known columns, so a `limit_price` that replaced a `comment` after the first 100 rows was ignored.
+
+**Fix.** Both are refused: an earlier header with a row under it, and a repeated header that renames a column. So is a row above the header with at least four values and one for each required column, whatever its width.
+
+**Rejected.** Taking the first row with the required columns as the header. A title such as `Date,2027-01-09` would then be the header of a file of holidays.
+
+**Cost.** A title of that many cells is now refused, as it already was in a file that a spreadsheet had padded.
+
+**Test.** `refuse_concatenated_files_whose_headers_differ`.
