@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** The tester's script with 160,000 orders. The suite has no test of it, since only its duration differs.
+**Test.** `share_syncs_among_the_reads_that_follow_a_reset_of_the_event_stream` counts a scripted gateway's syncs.

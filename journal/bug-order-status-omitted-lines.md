@@ -10,4 +10,5 @@
 
 **Cost.** Three more calls in that case.
 
-**Test.** `admit_members_list_an_instrument_and_roll_the_date_under_load`, after it deletes the market's updates.
+**Test.** `admit_members_list_an_instrument_and_roll_the_date_under_load`, in a copy of the directory without the market's updates or the nodes' data.
+Its first version only deleted the updates, and passed without the fix, since commands also read those in a gateway's data directory.

@@ -8,4 +8,6 @@
 
 **Fix.** Every command that saves the file locks `market.json`, applies what the file holds by then, and writes the result.
 
+**Cost.** Such commands in one directory now save the file in turn, and each reads it once more. Not timed.
+
 **Test.** `keep_a_market_update_that_is_saved_during_a_publication`.

@@ -425,3 +425,69 @@ impl OrderTracker {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vireo_gateway::api::{
+        ClientConfig, EventBatch, EventCursor, Failure, GatewayRequest, GatewayResponse, OrderReport,
+    };
+    use vireo_protocol::{Nullifier, wire::Envelope};
+    use vireo_prover::testing::{derive_test_key, derive_test_keys};
+    use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
+
+    use super::*;
+
+    /// A gateway answers the read of a failed order only after its next sync.
+    #[tokio::test]
+    async fn share_syncs_among_the_reads_that_follow_a_reset_of_the_event_stream() {
+        const ORDER_COUNT: usize = 1_000;
+        let config = EndpointConfig {
+            listen_address: Some("127.0.0.1:0".parse().unwrap()),
+            ..EndpointConfig::new(derive_test_keys("gateway").signing_key)
+        };
+        let (endpoint, mut transport_events) = Endpoint::start(config).await.unwrap();
+        let address = endpoint.get_listen_address().unwrap().to_string();
+        let config =
+            ClientConfig::new(derive_test_keys("api").signing_key, derive_test_key("gateway"), address);
+        let client = GatewayClient::start(config).await.unwrap();
+        let create_status = |order_id, state| OrderStatus::new(order_id, Nullifier([1; 32]), state);
+        let failure = OrderState::Failed { failure: Failure::NoTrade, is_final: true };
+
+        let mut sync_count = 0;
+        let serve_calls = async {
+            let mut has_reset = false;
+            while let Some(event) = transport_events.recv().await {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+                sync_count += 1;
+                let queued_events = std::iter::from_fn(|| transport_events.try_recv().ok());
+                let mut replies = Vec::new();
+                for event in std::iter::once(event).chain(queued_events) {
+                    let TransportEvent::Message(envelope) = event else { continue };
+                    for (call_id, call) in envelope.decode::<GatewayRequest>().unwrap().0 {
+                        if let Call::GetOrder { order_id, .. } = call {
+                            let status = create_status(order_id, failure.clone());
+                            replies.push((call_id, Ok(Reply::Order(OrderReport { status, receipt: None }))));
+                        } else if !std::mem::replace(&mut has_reset, true) {
+                            let batch = EventBatch::new(EventCursor { epoch: 1, sequence: 0 }, true);
+                            replies.push((call_id, Ok(Reply::Events(batch))));
+                        }
+                    }
+                }
+                endpoint.send(Envelope::new(derive_test_key("api"), &GatewayResponse(replies)));
+            }
+        };
+        let events = client.subscribe_events(false);
+        let results = (0..ORDER_COUNT)
+            .map(|index| (index.to_string(), Ok(create_status(index.to_string(), OrderState::Open))))
+            .collect();
+        let member = "client-1".parse().unwrap();
+        let mut tracker = OrderTracker { client, member, is_cancellation: false, results };
+        tokio::select! {
+            result = tracker.wait_until_final(events) => result.unwrap(),
+            () = serve_calls => panic!("the gateway's endpoint has stopped"),
+        }
+
+        assert!(tracker.results.iter().all(|(_, result)| result.as_ref().unwrap().state == failure));
+        assert!(sync_count < ORDER_COUNT / 2, "sync_count is {sync_count}");
+    }
+}

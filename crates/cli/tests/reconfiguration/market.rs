@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde_json::Value;
+use walkdir::WalkDir;
 
 use crate::{SCENARIO, TIMEOUT, TestNetwork, reserve_ports};
 
@@ -136,7 +137,16 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
 
     // A directory without the updates gets them from a gateway.
     fs::remove_file(path.join("net/market-updates.json")).unwrap();
-    assert_eq!(test.read_json("order status first --member NEW-CLIENT", 0)[0]["net"], "907600.00");
+    // Commands also read the updates in the nodes' data directories, which a workstation lacks.
+    let entries =
+        WalkDir::new(path.join("net")).into_iter().filter_entry(|entry| entry.file_name() != "data");
+    for entry in entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file()) {
+        let copy = path.join("workstation").join(entry.path().strip_prefix(path.join("net")).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(entry.path(), copy).unwrap();
+    }
+    let rows = test.read_json("order status first --member NEW-CLIENT --network workstation", 0);
+    assert_eq!(rows[0]["net"], "907600.00");
     assert!(test.run_vireo("market fetch --member NEW-CLIENT --json").contains("\"update_count\": 6"));
     test.run_vireo("check output --network net");
     test.run_vireo("check second-output --network net");

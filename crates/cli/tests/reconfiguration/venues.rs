@@ -145,5 +145,6 @@ fn add_a_venue_and_retire_the_others_under_load() {
     fs::remove_file(test.get_path("net/changes.json")).unwrap();
     fs::write(test.get_path("currencies.csv"), "currency,reference_value\nUSD,1\n").unwrap();
     test.run_vireo("market publish-prices --currencies currencies.csv");
+    assert!(!test.get_path("net/changes.json").exists());
     test.run_vireo("issuer top-up-bond --account venue-2 --amount 1 --id second-bond");
 }
