@@ -306,6 +306,8 @@ mod tests {
             ("US91282CLF67,buy", "US91282CLF68,buy", 2, Some(3), "not a valid ISIN"),
             ("US91282CLF67,buy", "US0378331005,buy", 2, Some(3), "not listed"),
             ("99-16+", "99-32", 2, Some(6), "expected 32nds"),
+            ("99-16+", "99'080", 2, Some(6), "write 32nds with a hyphen"),
+            ("99-16+", "99 162", 2, Some(6), "write 32nds with a hyphen"),
             ("1.0825", "\"1,082\"", 3, Some(6), "ambiguous"),
             ("5000,,,proven\n", "50", 4, Some(6), "truncated"),
             ("1000000,99-16+,dealer-0 dealer-1,", "1,050,,,", 2, Some(9), "past the 8 columns"),
@@ -345,6 +347,10 @@ mod tests {
         assert_eq!(
             read_rows(["A,,US91282CLF67,B,\"1,000,000\",99.75,,", "B,,EUR/USD,s,\"250,000\",,,"]),
             read_rows(["A,,US91282CLF67,buy,1000000,99.75,,proven", "B,,EURUSD,sell,250000,,,proven"])
+        );
+        assert_eq!(
+            read_rows(["A,,US91282CLF67,buy,1'000,99.75,,", "B,,EURUSD,sell,1,1'080,,"]),
+            read_rows(["A,,US91282CLF67,buy,1000,99.75,,", "B,,EURUSD,sell,1,1080,,"])
         );
     }
 

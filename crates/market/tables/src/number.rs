@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 /// Group separators that are never a decimal mark: apostrophes, and ordinary, no-break and thin spaces.
-const NEUTRAL_SEPARATORS: [char; 6] = ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}'];
+pub(crate) const NEUTRAL_SEPARATORS: [char; 6] = ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}'];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DecimalMark {

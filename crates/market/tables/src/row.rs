@@ -10,7 +10,7 @@ use crate::{
     Column, ColumnKind, InputError, Table,
     date::parse_date,
     error::quote_text,
-    number::{DecimalMark, NumberError, normalize_number, rewrite_number},
+    number::{DecimalMark, NEUTRAL_SEPARATORS, NumberError, normalize_number, rewrite_number},
     table::trim_cell,
 };
 
@@ -152,13 +152,18 @@ impl<'a> Row<'a> {
     pub fn parse_number<T, E: Display>(
         &self,
         column: Column,
-        parse: impl FnOnce(&str) -> Result<T, E>,
+        parse: impl Fn(&str) -> Result<T, E>,
     ) -> Result<T, InputError> {
         let text = self.parse_text(column)?;
         let text = match column.kind {
             ColumnKind::Percent => text.strip_suffix('%').unwrap_or(text).trim_end(),
             _ => text,
         };
+        // A price that can be given in 32nds is never in the thousands, and `99'080` is a notation for 32nds.
+        if column.kind == ColumnKind::Rate && text.contains(NEUTRAL_SEPARATORS) && parse("1-00").is_ok() {
+            let reason = "a bond's price has no thousands separator; write 32nds with a hyphen, as in 99-080";
+            return Err(self.create_value_error(column, reason));
+        }
         let mark = match column.kind {
             ColumnKind::Percent if text.contains(',') => Some(DecimalMark::Comma),
             ColumnKind::Percent => Some(DecimalMark::Point),

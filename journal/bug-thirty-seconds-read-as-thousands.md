@@ -1,0 +1,13 @@
+# A limit of `99'080` was read as 99,080
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** An order file gave a bond's limit in 32nds with an apostrophe, as futures exchanges print it. The order bought above 99.25, and the command exited with 0.
+
+**Cause.** Apostrophes and spaces grouped thousands in every numeric column.
+
+**Fix.** They are refused in any price whose instrument accepts 32nds. Amounts and exchange rates keep them.
+
+**Cost.** None. Reading the apostrophe as a hyphen would have added a notation, so it was not done.
+
+**Tests.** `name_the_line_the_column_and_the_cause`, and `read_grouped_amounts_abbreviated_sides_and_pairs_with_a_slash` for exchange rates.
