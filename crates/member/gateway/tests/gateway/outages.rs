@@ -242,7 +242,6 @@ fn submit_order_in_long_halt(is_wiped: bool) -> OrderState {
 }
 
 #[test]
-#[should_panic(expected = "on an empty disk the order ended as Failed { failure: QuoteTimeout")]
 fn trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt() {
     for (is_wiped, disk) in [(false, "intact"), (true, "empty")] {
         let state = submit_order_in_long_halt(is_wiped);
