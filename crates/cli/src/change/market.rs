@@ -11,7 +11,7 @@ use vireo_market::{
 use vireo_market_sync::{Delivery, read_market};
 use vireo_protocol::{ChangeAction, Configuration, Header, SignedChange, StagedChange};
 use vireo_reports::format_time;
-use vireo_runtime::{Role, SystemClock, WallClock, read_json};
+use vireo_runtime::{Role, SystemClock, WallClock};
 
 use super::{
     listings::{InstrumentFileArguments, ListingArguments},
