@@ -6,7 +6,7 @@ tended to the same size on every gateway. At 2,300/s on `full`, 43% of orders we
 **Design.** Nothing limits orders until a stage is full. The stages are the gateway's own receipts (queued for 150 ms), the
 notes of an account (256 orders have waited for a period), the venues' auctions (the coordinators' credits), and each venue's matches that have no receipt yet, which covers the instruction
 quorum and the ledger. The last is full once matches have waited for a period of 1 s plus ten round trips *and* the venue holds
-more than it completes in a period. From then on an order needs a credit, until no order has waited for a period. The queue
+more than it completes in a period. From then on an order needs a credit, until no order has waited for a period or [no match is queued](bug-metering-outlasted-its-overload.md). The queue
 holds an eighth of a period's orders, and the rest is refused.
 
 ## Options

@@ -258,6 +258,9 @@ impl Orders {
         }
         let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
+        if self.orders.len() == self.failed_orders.len() {
+            self.admission.record_idle(now_ms);
+        }
         if !self.wall_clock.is_outdated(
             now_ms,
             header,

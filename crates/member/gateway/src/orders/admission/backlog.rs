@@ -65,9 +65,13 @@ impl Backlog {
     /// A venue that merely gets more orders than before has no credit either, but none of its matches waits long.
     pub fn count_excess_matches(&self, now_ms: u64, period_ms: u64) -> usize {
         match self.count_credits(1.0) < 1.0 {
-            true => self.match_times_ms.partition_point(|matched_ms| matched_ms + period_ms <= now_ms),
+            true => self.count_old_matches(now_ms, period_ms),
             false => 0,
         }
+    }
+
+    pub fn count_old_matches(&self, now_ms: u64, min_age_ms: u64) -> usize {
+        self.match_times_ms.partition_point(|matched_ms| matched_ms + min_age_ms <= now_ms)
     }
 }
 

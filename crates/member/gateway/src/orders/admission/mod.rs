@@ -35,6 +35,8 @@ const MAX_CREDIT_REDUCTION_MS: f64 = 350.0;
 /// Reduced credits still cover this multiple of the base latency. With less than 1, the rate would keep falling.
 const BASE_LATENCY_RATIO: f64 = 1.15;
 const MIN_QUEUE_LENGTH: usize = 4;
+/// Refusals keep the queue near its limit, so a queue above this multiple of it was admitted during an outage.
+const OUTAGE_QUEUE_RATIO: usize = 2;
 /// Fewer late matches than this do not show a full stage: they may be lost, or a faulty node's false reports.
 const MIN_EXCESS_MATCHES: usize = 8;
 /// With this many orders that have waited a period for notes, an account's notes are a full stage.
@@ -54,6 +56,8 @@ pub(super) struct Admission {
     outcome_ms: Option<u64>,
     /// Until this time, a recent trade shows that the ledger has no queue.
     prompt_until_ms: u64,
+    /// A period after a match last waited longer than a prompt one. A slow dealer's matches come in bursts.
+    queued_until_ms: u64,
     base_latency: BaseLatency,
     /// The orders that wait for notes, each with its account and the time at which it asked.
     note_waiters: BTreeSet<(AccountIndex, u64, Nullifier)>,
@@ -110,17 +114,32 @@ impl Admission {
     }
 
     /// Removes the orders that may start at any of `venues`.
-    pub fn take_orders(&mut self, now_ms: u64, mut venues: impl Iterator<Item = VenueId>) -> Vec<Nullifier> {
+    pub fn take_orders(&mut self, now_ms: u64, venues: impl Iterator<Item = VenueId>) -> Vec<Nullifier> {
+        let mut venues = venues.peekable();
+        let is_blocked = self.queue.is_empty() || self.is_stalled(now_ms) || venues.peek().is_none();
         let credit_count = match self.is_metered(now_ms) {
-            _ if self.queue.is_empty() || self.is_stalled(now_ms) => 0,
+            _ if is_blocked => 0,
             true => self.count_credits(now_ms, venues),
-            false => venues.next().map_or(0, |_| usize::MAX),
+            false => usize::MAX,
         };
         self.has_waiting_order = credit_count < self.queue.len();
-        if self.has_waiting_order {
+        if self.has_waiting_order && (is_blocked || self.may_fill_stage(now_ms)) {
             self.require_credits(now_ms);
         }
         self.queue.drain(..credit_count.min(self.queue.len())).collect()
+    }
+
+    /// Returns whether a stage could become full without credits, because a match was queued or an outage has left orders.
+    ///
+    /// A waiting order alone does not show that: auctions that wait for a dealer earn no credit, however idle the network is.
+    fn may_fill_stage(&self, now_ms: u64) -> bool {
+        now_ms < self.queued_until_ms
+            || self.queue.len() > OUTAGE_QUEUE_RATIO * self.compute_max_queue_length(now_ms)
+    }
+
+    /// Ends the metering of a gateway whose orders have all ended, so that it holds no part of any stage.
+    pub fn record_idle(&mut self, now_ms: u64) {
+        self.metered_until_ms = self.metered_until_ms.min(now_ms);
     }
 
     pub fn get_next_deadline_ms(&self, now_ms: u64) -> Option<u64> {
@@ -164,6 +183,10 @@ impl Admission {
             let decay =
                 Decay::new(elapsed_ms as f64 / self.period_ms as f64, self.count_averaged_periods(now_ms));
             self.backlogs.values_mut().for_each(|backlog| backlog.apply_decay(&decay));
+        }
+        let prompt_latency_ms = self.compute_prompt_latency_ms(now_ms);
+        if self.backlogs.values().any(|backlog| backlog.count_old_matches(now_ms, prompt_latency_ms) > 0) {
+            self.queued_until_ms = now_ms + self.period_ms;
         }
         let excess_counts =
             self.backlogs.values().map(|backlog| backlog.count_excess_matches(now_ms, self.period_ms));
@@ -213,7 +236,7 @@ impl Admission {
     /// Records that a trade took `latency_ms` from its match to its receipt.
     pub fn record_ledger_latency(&mut self, now_ms: u64, venue: VenueId, latency_ms: u64) {
         self.base_latency.add_sample(now_ms, latency_ms);
-        if (latency_ms as f64) < self.period_ms as f64 * self.compute_credit_share(now_ms) / 2.0 {
+        if latency_ms < self.compute_prompt_latency_ms(now_ms) {
             self.backlogs.entry(venue).or_default().count_prompt_trade();
             self.prompt_until_ms = now_ms + self.period_ms / 2;
         }
@@ -233,6 +256,11 @@ impl Admission {
         let count_credits = |backlog: &Backlog| backlog.count_credits(credit_share);
         venues.map(|venue| self.backlogs.get(&venue).map_or(BASE_CREDITS, count_credits)).sum::<f64>()
             as usize
+    }
+
+    /// Returns the time from its match within which a trade that meets no queue has its receipt.
+    fn compute_prompt_latency_ms(&self, now_ms: u64) -> u64 {
+        (self.period_ms as f64 * self.compute_credit_share(now_ms) / 2.0).ceil() as u64
     }
 
     /// Returns the share of a period that credits cover. It falls gradually, since brief metering is no overload.

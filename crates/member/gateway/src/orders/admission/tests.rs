@@ -264,6 +264,20 @@ fn stop_requiring_credits_soon_after_a_restart() {
 }
 
 #[test]
+fn stop_refusing_orders_after_an_overload_although_no_auction_closes() {
+    let mut model = Model::new(2_000, 300);
+    model.offer_orders(5_000, 10_000);
+    (model.trades_per_second, model.auction_ms) = (10_000, 10_000);
+    model.offer_orders(5_000, 3_000);
+
+    let waiting = model.offer_orders(5_000, 7_000);
+    let trading = model.offer_orders(5_000, 20_000);
+
+    assert_eq!((waiting.refusal_count, trading.refusal_count), (0, 0));
+    assert!(trading.max_latency_ms <= 12_000, "{trading:?}");
+}
+
+#[test]
 fn avoid_a_venue_with_late_matches_only_while_other_trades_are_prompt() {
     let mut admission = Admission::default();
     (0..MIN_EXCESS_MATCHES).for_each(|_| admission.add_match(0, 0));
