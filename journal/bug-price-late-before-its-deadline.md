@@ -18,5 +18,10 @@ and cover no other delay.
 
 **Tests.** `show_a_price_from_the_end_of_the_dealers_quote_timeout_although_relays_have_delayed_its_request` and `wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time`.
 
-**Open.** `show_a_delayed_price_although_a_rivals_price_is_short_lived` is expected to fail: with two failed relays, a rival's lifetime of 2 s loses the price, and one of 10 s does not.
-The client's gateway cannot tell a delayed dealer from one that stalls, so a longer wait would cost the rival's price instead. No other design has been tried.
+**Second fix.** With two failed relays, a rival's lifetime of 2 s still lost the price, because the wait beyond the first quote timeout ended with 1 s left of that rival's price. But the same relays had delayed the rival.
+Each price now allows a wait until one quote timeout after the request left for the relay that returned it. It is then no older than after a wait without faults. `show_a_delayed_price_although_a_rivals_price_is_short_lived` fails without that.
+
+**Open.** If relays delay the request to one dealer only, the rival's price is older. The client's gateway sees the same messages as from a modified dealer that confirms late and never answers, and it has one reply.
+A reply that waits lets that dealer expire every short-lived rival, and one that does not wait lacks the price. `show_a_price_whose_request_alone_was_delayed_although_a_rivals_price_is_short_lived` is expected to fail.
+
+**Refuted, by reading: `Pending` messages exhaust a relay's budget.** A relay gets each request once, and a dealer's gateway confirms it once to each relay. The relay allows 10,000 of them in 5 s for each pair of gateways, apart from the answers, and a client's gateway names at most 7,500 dealers in that time.

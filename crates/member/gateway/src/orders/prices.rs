@@ -31,7 +31,7 @@ const RETENTION_MS: u64 = MAX_PRICE_LIFETIME_MS + 10_000;
 const RELAY_COUNT: usize = 4;
 /// How much longer than its `Pending` message an answer may take.
 const ANSWER_DELAY_MS: u64 = 100;
-/// No request waits beyond the quote timeout once a price that it has obtained is valid for only this long.
+/// No request waits beyond [`AskedDealer::timeout_ms`] of a price once that price is valid for only this long.
 const MIN_VALIDITY_MS: u64 = 1_000;
 /// A token is one dealer of one request. The rest of a relay's budget is for the answers of hosted dealers.
 const GATEWAY_BUDGET: Budget =
@@ -50,6 +50,9 @@ struct AskedDealer {
     answer: Option<(VenueId, Option<PriceOffer>)>,
     /// The local time by which its answer arrives, once its gateway has confirmed the request.
     pending_until_ms: Option<u64>,
+    /// The local time at which the quote timeout ends for the relay of `answer`. A faulty earlier relay has delayed the
+    /// other dealers as much, so a wait until then makes the offer no older than a wait without that fault.
+    timeout_ms: u64,
 }
 
 struct OwnRequest {
@@ -58,6 +61,8 @@ struct OwnRequest {
     dealers: BTreeMap<MemberId, AskedDealer>,
     /// The nodes that have not been tried, last first. `None` once the request takes no further answer.
     relays: Option<Vec<DecisionNode>>,
+    /// The nodes that have been tried, each with the local time of that.
+    used_relays: Vec<(DecisionNode, u64)>,
     callers: BTreeSet<Caller>,
     /// The request's entry in the timers. `None` until it is started.
     due_ms: Option<u64>,
@@ -145,7 +150,7 @@ impl OwnRequest {
             .filter_map(|account| {
                 Some((
                     market.get_member_by_account(&account)?.id.clone(),
-                    AskedDealer { account, answer: None, pending_until_ms: None },
+                    AskedDealer { account, answer: None, pending_until_ms: None, timeout_ms: 0 },
                 ))
             })
             .collect();
@@ -154,6 +159,7 @@ impl OwnRequest {
             request,
             dealers,
             relays: Some(relays),
+            used_relays: Vec::new(),
             callers: BTreeSet::new(),
             due_ms: None,
             timeout_ms: 0,
@@ -172,8 +178,12 @@ impl OwnRequest {
     fn compute_remaining_wait_ms(&self, context: &Context) -> u64 {
         let unanswered_dealers = self.dealers.values().filter(|dealer| dealer.answer.is_none());
         let end_ms = unanswered_dealers.filter_map(|dealer| dealer.pending_until_ms).max().unwrap_or(0);
-        let offers = self.dealers.keys().filter_map(|dealer| self.find_offer(dealer));
-        (offers.map(|(_, offer)| compute_validity_ms(context, offer).saturating_sub(MIN_VALIDITY_MS))).fold(
+        let max_waits_ms = self.dealers.iter().filter_map(|(id, dealer)| {
+            let spare_ms =
+                compute_validity_ms(context, self.find_offer(id)?.1).saturating_sub(MIN_VALIDITY_MS);
+            Some(spare_ms.max(dealer.timeout_ms.saturating_sub(context.now_ms)))
+        });
+        max_waits_ms.fold(
             end_ms.min(self.timeout_ms + context.market.quote_timeout_ms).saturating_sub(context.now_ms),
             u64::min,
         )
@@ -249,6 +259,7 @@ impl PriceRequests {
                     let message = message.into_signed(configuration.get_network_id(), &keys.signing_key);
                     context.effects.outbox.send(node, &ToVenue::Price(message));
                 }
+                own.used_relays.push((relay, context.now_ms));
                 context.now_ms + context.market.quote_timeout_ms.div_ceil(RELAY_COUNT as u64)
             } else if let wait_ms @ 1.. = own.compute_remaining_wait_ms(context) {
                 context.now_ms + wait_ms
@@ -322,6 +333,8 @@ impl PriceRequests {
         let is_valid =
             |offer: &PriceOffer| offer.prices.len() == own.request.lines.len() && !offer.prices.contains(&0);
         dealer.answer = Some((relay.venue, offer.clone().filter(is_valid)));
+        dealer.timeout_ms = (own.used_relays.iter().find(|(node, _)| *node == relay))
+            .map_or(0, |(_, sent_ms)| sent_ms + context.market.quote_timeout_ms);
         self.queues.entry(account).or_default().awaited_answer_count -= 1;
         // Past the quote timeout, each answer can end the wait.
         if own.list_unanswered_dealers().next().is_none() || context.now_ms >= own.timeout_ms {

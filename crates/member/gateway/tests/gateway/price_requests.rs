@@ -467,14 +467,14 @@ fn wait_at_most_two_quote_timeouts_for_a_dealer_that_claims_more_time() {
     }
 }
 
-/// Returns the best dealer's answer as the client sees it. Two relays fail, and that dealer uses its quote timeout.
-fn request_delayed_price(rival_lifetime_ms: u64) -> PriceAnswer {
+/// Returns the best dealer's answer as the client sees it. `delay_request` sets the fault, and that dealer uses its quote timeout.
+fn request_delayed_price(rival_lifetime_ms: u64, delay_request: fn(&mut Fixture)) -> PriceAnswer {
     let (mut fixture, member) = (Fixture::new_funded(13), parse_member(DEALERS[1]));
     let limits = DealerLimits { quote_lifetime_ms: Some(rival_lifetime_ms), ..Default::default() };
     fixture
         .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
         .unwrap();
-    stop_relays(&mut fixture, 2);
+    delay_request(&mut fixture);
     fixture.prices.remove(DEALERS[1]);
     let order = create_order("a", MILLION, Mode::Proven);
     let call_id = fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
@@ -494,12 +494,29 @@ fn request_delayed_price(rival_lifetime_ms: u64) -> PriceAnswer {
     report.answers.remove(1).1
 }
 
-#[test]
-#[should_panic(expected = "the client lacks a price that was sent before its deadline")]
-fn show_a_delayed_price_although_a_rivals_price_is_short_lived() {
-    assert_eq!(count_quotes(&[request_delayed_price(10_000)]), 1, "rival_lifetime_ms 10000");
+fn check_delayed_price_is_shown(delay_request: fn(&mut Fixture)) {
+    assert_eq!(count_quotes(&[request_delayed_price(10_000, delay_request)]), 1, "rival_lifetime_ms 10000");
 
-    let answer = request_delayed_price(2_000);
+    let answer = request_delayed_price(2_000, delay_request);
 
     assert_ne!(answer, PriceAnswer::Unanswered, "the client lacks a price that was sent before its deadline");
+}
+
+#[test]
+fn show_a_delayed_price_although_a_rivals_price_is_short_lived() {
+    check_delayed_price_is_shown(|fixture| stop_relays(fixture, 2));
+}
+
+#[test]
+#[should_panic(expected = "the client lacks a price that was sent before its deadline")]
+fn show_a_price_whose_request_alone_was_delayed_although_a_rivals_price_is_short_lived() {
+    check_delayed_price_is_shown(|fixture| {
+        let mut request_count = 0;
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            let is_request = envelope.peer == get_gateway(DEALERS[1])
+                && matches!(envelope.decode(), Ok(ToMember::Price(_)));
+            request_count += usize::from(is_request);
+            !is_request || request_count > 2
+        });
+    });
 }
