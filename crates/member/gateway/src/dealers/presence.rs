@@ -61,7 +61,7 @@ impl Dealers {
     /// The times depend on no request, so they show nothing about other venues' auctions.
     ///
     /// None is sent while a dealer's program has yet to reconnect. It may never do so, and a venue that repeated an
-    /// auction for it would discard its rivals' quotes.
+    /// auction for it would discard its rivals' quotes. Nor is one sent without the lease, which every response needs.
     pub fn send_heartbeats(&mut self, context: &mut Context) {
         if context.now_ms < self.answer_timers.next_heartbeat_ms {
             return;
@@ -79,7 +79,10 @@ impl Dealers {
                 .filter(|(_, account)| is_dealer(account))
                 .map(|(index, _)| index),
         );
-        if !dealers.is_empty() && !dealers.iter().any(|dealer| self.is_awaiting_program(context, *dealer)) {
+        if !self.is_fenced
+            && !dealers.is_empty()
+            && !dealers.iter().any(|dealer| self.is_awaiting_program(context, *dealer))
+        {
             let Context { configuration, effects, .. } = context;
             let venues = configuration
                 .venues

@@ -306,8 +306,9 @@ impl Dealers {
             return;
         }
         let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
-        let max_deadline_ms =
-            context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + EXPIRY_TOLERANCE_MS;
+        let max_deadline_ms = self.latest_block.compute_max_ledger_time_ms(context)
+            + context.market.quote_timeout_ms
+            + EXPIRY_TOLERANCE_MS;
         let is_admitted = is_trusted
             && context
                 .market

@@ -296,6 +296,18 @@ fn keep_the_best_quote_of_a_gateway_that_is_cut_off_from_the_ledger_for_long() {
 }
 
 #[test]
+fn decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger() {
+    let mut fixture = Fixture::new_funded(9);
+    disconnect_best_dealer(&mut fixture, 5_000);
+    let order = create_order("a", MILLION, Mode::Proven);
+
+    let reply = fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+
+    let Ok(Reply::Prices(report)) = reply else { panic!("expected prices") };
+    assert!(matches!(report.answers[1].1, PriceAnswer::Quoted { .. }), "the dealer has given no price");
+}
+
+#[test]
 fn show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1() {
     let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
     let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
@@ -554,4 +566,75 @@ fn trade_in_the_first_auction_beside_a_running_gateway_that_never_responds() {
     let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[1]);
 
     assert!(latency_ms < 4_500, "one gateway has delayed the order by several auctions");
+}
+
+#[test]
+fn refuse_no_burst_beside_a_hung_program_directly_after_the_last_trade_of_an_overload() {
+    let mut fixture = Fixture::new(1);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 300]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 1_000]);
+    let create_small_order = |order_id: String| create_order(&order_id, MILLION / 10, Mode::Proven);
+    fixture.start_order(&create_small_order("first".into()));
+    fixture.wait_for_settlement("first", DEALERS[1]);
+    fixture.committee.set_halted(true);
+    (0..20).for_each(|index| _ = fixture.start_order(&create_small_order(format!("late-{index}"))));
+    fixture.run_for(1_500);
+    fixture.committee.set_halted(false);
+    (0..20).for_each(|index| drop(fixture.wait_for_settlement(&format!("late-{index}"), DEALERS[1])));
+    let gateway = get_gateway(DEALERS[0]);
+    hold_messages(&mut fixture, move |_, envelope| {
+        envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
+    });
+    let mut call_ids = Vec::new();
+
+    for index in 0..200 {
+        call_ids.push(fixture.start_order(&create_small_order(index.to_string())));
+        fixture.run_for(10);
+    }
+
+    let refusal_count = call_ids.into_iter().filter(|id| fixture.wait_for_reply(*id).is_err()).count();
+    assert_eq!(refusal_count, 0);
+}
+
+#[test]
+fn repeat_no_auction_for_a_gateway_that_has_lost_its_lease() {
+    let mut fixture = Fixture::new_funded(9);
+    let gateway = fixture.best_dealer_gateway;
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(true));
+
+    let latencies_ms = ["a", "b"].map(|order_id| measure_trade_ms(&mut fixture, order_id, DEALERS[0]));
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(false));
+    let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+    fixture.start_order(&create_order("c", MILLION, Mode::Proven));
+    fixture.run_for(6_000);
+    release_messages(&mut fixture, &messages);
+
+    assert!(latencies_ms[0] < 4_500 && latencies_ms[1] < 1_300, "{latencies_ms:?}");
+    fixture.wait_for_settlement("c", DEALERS[1]);
+}
+
+#[test]
+#[should_panic(expected = "one leader has made the order expire")]
+fn trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements() {
+    let (mut fixture, leader) = (Fixture::new_funded(1), get_decision_node(0, 0));
+    fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
+    measure_trade_ms(&mut fixture, "a", DEALERS[1]);
+    fixture.start_order(&create_order("b", MILLION, Mode::Proven));
+    let (dealer, poll_rounds) = (get_gateway(DEALERS[0]), Rc::new(RefCell::new(Vec::new())));
+    for step in 0..150 {
+        let poll_rounds = poll_rounds.clone();
+        // The leader answers polls at once, so that it is not replaced. Its delay grows with the gateway's timeout.
+        let messages = hold_messages(&mut fixture, move |sender, envelope| {
+            if let Ok(ToVenue::Poll { round, .. }) = envelope.decode() {
+                poll_rounds.borrow_mut().push(round);
+            }
+            let is_late = matches!(envelope.decode(), Ok(ToMember::Acknowledgement { round, .. }) if !poll_rounds.borrow().contains(&round));
+            (*sender == dealer && envelope.channel == Channel::ToVenue) || (*sender == leader && is_late)
+        });
+        fixture.run_for((50 + 15 * step).min(450));
+        messages.borrow_mut().retain(|(sender, _)| *sender == leader);
+        release_messages(&mut fixture, &messages);
+    }
+
+    assert_eq!(fixture.count_trades(), 2, "one leader has made the order expire");
 }
