@@ -4,9 +4,11 @@
 
 **Cause.** A publication's signature covers the market and a time, but not the appointment. After a key's second appointment, nodes would accept a publication from its first, as from a node that lags.
 
-**Fix.** `change propose set-price-publisher` refuses a former publisher's key. A new key costs one command.
+**Fix.** `change propose set-price-publisher` refuses a former publisher's key. That left the second appointments that `47127f6` had proposed. Under one of those, a signature now also covers the index of the appointing update.
+A first appointment keeps its signatures. A node still loads a publication with the earlier signature from its own file, if that file has the appointment.
 
-**Rejected.** Signing the appointment would invalidate stored publications, and voiding the update at the nodes would change how stored history replays.
-So a second appointment that an earlier release proposed still applies, and its first publication supersedes the old ones.
+**Rejected.** Voiding the update at the nodes would change how stored history replays. Refusing publications from before the replacement's block would trust the publisher's clock.
 
-**Test.** `refuse_to_appoint_a_former_price_publisher`. `refuse_a_discarded_publication_after_a_second_appointment` shows the remainder, and is expected to fail.
+**Cost.** Under a second appointment, a node that lacks the publication of `47127f6` gets prices only with the next one.
+
+**Test.** `refuse_to_appoint_a_former_price_publisher`, `refuse_a_discarded_publication_after_a_second_appointment`.

@@ -23,7 +23,7 @@ A header is older than that while leaders fail, so each periodic write also carr
 up to 1.5 s. A plain margin of 3 s was tried first, and lost a best quote in the simulator's seed 17. The tests end with `from_an_old_header`.
 
 That widened a cost of withholding, which an independent model tester saw after a halt: an order with no other quote ended as `quote_timeout`. A venue now also treats a signed timeout within 10 s of its gateway's
-reconnection as an outage, so the client's gateway repeats the auction (`trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk`). An auction that another dealer wins is not repeated.
+reconnection as an outage, so the client's gateway repeats the auction (`trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk`). An auction that another dealer won was not repeated, so the gateway now [sends no response](bug-withheld-requests-lost-the-best-quote.md) instead of a timeout.
 
 In a halt without a quorum neither works: no node stores the bound, and clients' estimates run up to 11 s ahead of the last header. Only withholding every request for that long after each loss of a disk would cover it.
 `sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum` is expected to fail.

@@ -16,6 +16,8 @@
 - **A partition:** an independent model tester of the operator's tools cut a gateway off from its venue, but not from the ledger, for 50 s. It read the trade at once, and its time for fetching ended inside the partition.
   It now fetches until five members have responded, and for the same period after the last one's first denial. Up to 8,192 trades stay without responses, so those of a venue that never returns are requested every 500 ms for good.
   `gateway::archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_for_a_minute` tests it.
-- **Not fixed:** the venue's kept notices are in memory, so they are lost if all of the venue's nodes that have them restart. A node's log is pruned by time, so they need a store of their own, which was not built.
-  `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down` is expected to fail.
+- **A restart of the venue:** the kept notices were only in memory, and a node that started after a batch had expired skipped it. A node now logs the notices, and with each prune the ledger time up to which it has handled expired batches.
+  A retention time of their own would either pin many segments or rewrite the notices for ever on an idle node. So the log is pruned only up to their latest snapshot, and a new one is written once the logged batches have four times its size.
+  That adds at most a quarter to the bytes of logged batches, and keeps up to four times the notices' size of older log. A restarted node seals every batch that it recovers unexpired, since it cannot know who was connected.
+  `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down`, `…_whose_venue_pruned_its_log_between_restarts` and `…_whose_batch_expired_while_its_venue_and_gateway_were_down` test it.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`, and the same for a claim.

@@ -5,8 +5,8 @@
 **Symptom.** Six settlement nodes were paused for 15 s, and the dealer's gateway restarted on an empty disk 1 s into that. In 5 of 6 runs, 7 to 10 of 70 orders ended as `quote_timeout`.
 None did in one run with an intact disk, or in one whose halt ended 8 s after the restart.
 
-**Cause, by reading.** A venue treats a signed timeout as an outage for 10 s from the gateway's reconnection. The gateway withholds requests after its catch-up, which the halt delays beyond that.
+**Cause.** A venue treats a signed timeout as an outage for 10 s from the gateway's reconnection. The gateway withholds requests after its catch-up, which the halt delays beyond that.
 
-**Open.** The repeat covers shorter halts only, and no further fix has been tried.
+**Fix.** A withheld request [gets no response](bug-withheld-requests-lost-the-best-quote.md), so the auction is repeated for as long as the gateway's heartbeats arrive, whenever it reconnected.
 
-**Test.** `trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt` is expected to fail. With an intact disk its order trades.
+**Test.** `trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt`.

@@ -177,9 +177,12 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     if trade.quotes.is_empty() {
         return print_text("\nThe file has no auction, so it does not show that this was the best quote.");
     }
-    print_text(
-        "\nThe decision committee certified exactly these quotes. Who sent a losing one is not certified.\n",
-    )?;
+    print_text(if trade.quotes.iter().all(|quote| quote.is_certified) {
+        "\nThe decision committee certified exactly these quotes. Who sent a losing one is not certified.\n"
+    } else {
+        "\nThe decision committee certified no better quote than the winning one. An earlier release made this \
+         decision, so it does NOT show that the unverified quotes were given. Who sent a losing one is not certified.\n"
+    })?;
     for (currency, value) in currency_values {
         print_text(&format!("One {currency} was counted as {value}."))?;
     }
@@ -207,8 +210,11 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
 fn create_quote_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Result<Table<'a>> {
     let currency = AssetFormat::from_id(market, &trade.lines[0].convert_to_listed(market).assets.cash_asset)?;
     let rows = trade.quotes.iter().enumerate().map(move |(index, quote)| {
-        let (outcome, dealer) =
-            if index == 0 { ("won", trade.reference.dealer) } else { ("lost", quote.reported_dealer) };
+        let (outcome, dealer) = match index {
+            0 => ("won", trade.reference.dealer),
+            _ if quote.is_certified => ("lost", quote.reported_dealer),
+            _ => ("unverified", quote.reported_dealer),
+        };
         let instruments = trade.lines.iter().filter_map(|line| market.get_instrument_by_assets(&line.assets));
         let prices: Vec<_> = instruments
             .zip(&quote.prices)

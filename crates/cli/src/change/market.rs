@@ -11,7 +11,7 @@ use vireo_market::{
 use vireo_market_sync::{Delivery, read_market};
 use vireo_protocol::{ChangeAction, Configuration, Header, SignedChange, StagedChange};
 use vireo_reports::format_time;
-use vireo_runtime::{Role, SystemClock, WallClock, read_json};
+use vireo_runtime::{Role, SystemClock, WallClock};
 
 use super::{
     listings::{InstrumentFileArguments, ListingArguments},
@@ -116,14 +116,6 @@ fn create_admissions(
     Ok(changes)
 }
 
-fn is_former_publisher(network: &NetworkFiles, market: &Market, key: PublicKey) -> Result<bool> {
-    let initial_market: Market = read_json(network.layout.get_market_file())?;
-    let is_appointed = (market.history.updates.iter().zip(0..))
-        .filter(|(_, index)| !market.history.void_updates.contains_key(index))
-        .any(|(committed, _)| committed.update.changes.contains(&MarketChange::SetPricePublisher(key)));
-    Ok(market.price_publisher != Some(key) && (is_appointed || initial_market.price_publisher == Some(key)))
-}
-
 impl MarketProposal {
     pub(super) fn create_update(self, network: &NetworkFiles) -> Result<MarketUpdate> {
         let (market, _) = load_market_at(network, network.configuration.get_change_count())?;
@@ -146,8 +138,10 @@ impl MarketProposal {
                     InvalidArgument::new("KEY", "expected an Ed25519 public key that no node has").into()
                 );
             }
-            Self::SetPricePublisher { key } if is_former_publisher(network, &market, key)? => {
-                let reason = "it is a former price publisher, whose discarded publications would verify again; \
+            Self::SetPricePublisher { key }
+                if market.price_publisher != Some(key) && market.history.former_publishers.contains(&key) =>
+            {
+                let reason = "it is a former price publisher, whose key may have been stolen; \
                               expected a new key from `vireo market create-publisher-key`";
                 return Err(InvalidArgument::new("KEY", reason).into());
             }

@@ -11,7 +11,7 @@ use crate::{
     Order, Quote, RankedLine, Request, Response, derive_cash_openings, derive_limit_openings,
     derive_price_openings, derive_request_openings,
     messages::QuotedPrices,
-    ranking::{NetCost, compute_cash, compute_padding_value, open_scores, pad_scores},
+    ranking::{NetCost, compute_cash, compute_padding_value, hash_tied_blindings, open_scores, pad_scores},
 };
 
 /// A closed auction: the input of the rule, and the witness behind its decision.
@@ -75,6 +75,9 @@ impl Match<'_> {
             open_scores(&request.list_ranked_lines(), &terms.currency_values, &self.list_ranked_prices())
                 .expect("the auction rule ranks only quotes that price every line")
         };
+        if terms.currency_values.is_empty() {
+            hash_tied_blindings(&mut scores);
+        }
         let rival_count = terms.dealers.len().saturating_sub(1).min(MAX_QUOTES_PER_ORDER);
         if self.rivals.len() < rival_count {
             let value = compute_padding_value(side, scores[0].value);
@@ -85,7 +88,9 @@ impl Match<'_> {
 
     /// Returns the commitments of the first scores of [`Self::open_scores`], as far as the quotes hold them.
     pub fn list_signed_scores(&self) -> Vec<Commitment> {
-        let quotes = [self.winner.quote].into_iter().chain(self.rivals.iter().map(|(quote, _)| *quote));
+        let rivals = self.rivals.iter().map(|(quote, _)| *quote);
+        let untied_rivals = rivals.take_while(|quote| quote.terms.prices != self.winner.quote.terms.prices);
+        let quotes = [self.winner.quote].into_iter().chain(untied_rivals);
         quotes.map_while(|quote| quote.authorization.body.prices.as_array().map(|&[price]| price)).collect()
     }
 }

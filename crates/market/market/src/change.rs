@@ -145,6 +145,12 @@ pub struct MarketHistory {
     pub staged_updates: Vec<MarketUpdate>,
     #[serde(skip)]
     pub publication: Option<Arc<PricePublication>>,
+    /// The price publishers that an update has replaced.
+    #[serde(skip)]
+    pub former_publishers: BTreeSet<PublicKey>,
+    /// The index of the update that appointed the price publisher, if that is one of `former_publishers`.
+    #[serde(skip)]
+    pub reappointment_index: Option<u64>,
     /// Without the instants that have passed.
     #[serde(skip)]
     pub roll_schedule: RollSchedule,
@@ -298,8 +304,12 @@ impl MarketSpec {
                 self.reference_data.prices.insert(id.clone(), *price);
             }
             &MarketChange::SetPricePublisher(key) => {
-                if self.price_publisher.replace(key).is_some_and(|previous_key| previous_key != key) {
-                    (self.reference_data, self.history.publication) = Default::default();
+                if let Some(previous_key) = self.price_publisher.replace(key).filter(|other| *other != key) {
+                    let history = &mut self.history;
+                    (self.reference_data, history.publication) = Default::default();
+                    history.former_publishers.insert(previous_key);
+                    history.reappointment_index =
+                        history.former_publishers.contains(&key).then_some(history.updates.len() as u64);
                 }
             }
             MarketChange::SetRollSchedule(schedule) => {

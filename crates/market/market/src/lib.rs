@@ -49,7 +49,9 @@ pub use price_request::*;
 pub use proposal::MAX_ROLL_DAYS;
 pub use publication::PricePublication;
 pub use quote::*;
-pub use ranking::{CurrencyValue, RankedLine, compute_padding_value, open_scores, pad_scores};
+pub use ranking::{
+    CurrencyValue, RankedLine, compute_padding_value, hash_tied_blindings, open_scores, pad_scores,
+};
 pub use reference::*;
 pub use roll_schedule::*;
 pub use security_id::{LookupError, is_cusip};

@@ -41,24 +41,56 @@ impl Market {
         data.prices.extend(changes.prices);
         data.currency_values.extend(changes.currency_values);
         let published_unix_ms = now_unix_ms.max(self.get_published_unix_ms().saturating_add(1));
-        let signature = key.sign(&self.compute_publication_digest(published_unix_ms, &data));
+        let digest =
+            self.compute_publication_digest(published_unix_ms, &data, self.history.reappointment_index);
+        let signature = key.sign(&digest);
         PricePublication { published_unix_ms, data, signature }
     }
 
-    /// Returns the next market, or `None` unless `publication` is later than this market's and signed by its publisher.
+    /// Returns the next market, or `None` unless `publication` is later than this market's and signed by its publisher
+    /// for the present appointment.
     pub fn apply_publication(&self, publication: Arc<PricePublication>) -> Option<Self> {
+        self.apply_signed_publication(publication, self.history.reappointment_index)
+    }
+
+    /// Like [`Self::apply_publication`], for one that was stored together with `update_count` updates.
+    ///
+    /// An earlier release signed no appointment. Its publication is of the present one if those updates include that.
+    pub fn restore_publication(&self, publication: Arc<PricePublication>, update_count: u64) -> Option<Self> {
+        self.apply_publication(publication.clone()).or_else(|| {
+            self.history.reappointment_index.filter(|index| *index < update_count)?;
+            self.apply_signed_publication(publication, None)
+        })
+    }
+
+    fn apply_signed_publication(
+        &self,
+        publication: Arc<PricePublication>,
+        reappointment_index: Option<u64>,
+    ) -> Option<Self> {
         if publication.published_unix_ms <= self.get_published_unix_ms() {
             return None;
         }
-        let digest = self.compute_publication_digest(publication.published_unix_ms, &publication.data);
+        let digest = self.compute_publication_digest(
+            publication.published_unix_ms,
+            &publication.data,
+            reappointment_index,
+        );
         self.price_publisher?.verify(&digest, &publication.signature).ok()?;
         let mut spec = MarketSpec::clone(self);
         spec.history.publication = Some(publication);
         Some(spec.try_into().expect("a publication does not affect a market's validity"))
     }
 
-    /// The salt binds the signature to this market.
-    fn compute_publication_digest(&self, published_unix_ms: u64, data: &ReferenceData) -> Digest {
-        hash("vireo/price-publication", &(self.asset_salt, published_unix_ms, data))
+    /// The salt binds the signature to this market, and `reappointment_index` to one appointment of its key.
+    fn compute_publication_digest(
+        &self,
+        published_unix_ms: u64,
+        data: &ReferenceData,
+        reappointment_index: Option<u64>,
+    ) -> Digest {
+        let digest = hash("vireo/price-publication", &(self.asset_salt, published_unix_ms, data));
+        reappointment_index
+            .map_or(digest, |index| hash("vireo/reappointed-price-publication", &(digest, index)))
     }
 }

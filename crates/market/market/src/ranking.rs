@@ -163,6 +163,17 @@ pub fn pad_scores(scores: &mut Vec<Opening>, rival_count: usize, value: i128, sa
     }
 }
 
+/// Hashes the blinding of each rival in `scores` that has the value of the first, which is the winner's.
+///
+/// Stored decisions may be padded with that value. Only a quote has a preimage of its blinding, which proves a tie.
+/// Scores that are ranked at currency values need none of this, since every rival's blinding is such a hash.
+pub fn hash_tied_blindings(scores: &mut [Opening]) {
+    let [winner, rivals @ ..] = scores else { return };
+    for rival in rivals.iter_mut().filter(|rival| rival.value == winner.value) {
+        rival.blinding = derive_rival_blinding(&rival.blinding, &[], &[]);
+    }
+}
+
 /// The blinding is a hash of the prices and values, so the certified commitment fixes every one of them.
 fn derive_rival_blinding(salt: &Blinding, prices: &[u64], currency_values: &[CurrencyValue]) -> Blinding {
     Secret::from_bytes(hash("vireo/rival-salt", salt).0)

@@ -57,6 +57,8 @@ pub struct UnsignedOrder<'a> {
     pub memo_salt: [u8; 16],
     pub input_binding: InputBinding,
     pub date_bound: Option<DateBound>,
+    /// See [`RequestTerms::expiry_reduction_ms`].
+    pub expiry_reduction_ms: u32,
 }
 
 /// An order whose `body` lacks its lines.
@@ -107,7 +109,7 @@ pub fn create_order_with_salt(
     (input_binding, date_bound): (InputBinding, Option<DateBound>),
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
-    let order = UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound };
+    let order = UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms: 0 };
     Ok(create_orders(network_id, market, vec![order], rng)?.remove(0))
 }
 
@@ -138,7 +140,9 @@ pub fn create_orders(
 
 fn create_terms<'a>(
     market: &Market,
-    UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound }: UnsignedOrder<'a>,
+    UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms }: UnsignedOrder<
+        'a,
+    >,
     rng: &mut impl CryptoRng,
 ) -> Result<UncommittedOrder<'a>, DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
@@ -170,7 +174,8 @@ fn create_terms<'a>(
         reference: draft.reference,
         lines: request_lines,
         settlement_date: market.settlement_date,
-        market_sequence: market.get_sequence(),
+        market_sequence: market.get_sequence().try_into().expect("a market has under 2^32 updates"),
+        expiry_reduction_ms,
         request_secret: Secret::generate(rng),
         auction_digest: auction_terms.compute_digest(),
     };

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, Opening, Relation, Secret, commit_all};
 use vireo_market::{
-    Auction, CurrencyValue, Match, RankedLine, Unmatched, compute_padding_value, messages::QuotedPrices,
-    open_scores, pad_scores,
+    Auction, CurrencyValue, Match, RankedLine, Unmatched, compute_padding_value, hash_tied_blindings,
+    messages::QuotedPrices, open_scores, pad_scores,
 };
 use vireo_protocol::{
     Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_trade_digests,
@@ -31,8 +31,13 @@ impl RankingWitness {
         padding_salt: &Secret,
     ) -> Option<Self> {
         let (side, quoted) = open_scores(lines, currency_values, quotes)?;
-        // Stored decisions may be padded with the winner's value.
-        [compute_padding_value(side, quoted[0].value), quoted[0].value].into_iter().find_map(|value| {
+        let (padding_value, mut hashed) = (compute_padding_value(side, quoted[0].value), quoted.clone());
+        if currency_values.is_empty() {
+            hash_tied_blindings(&mut hashed);
+        }
+        // Stored decisions may have ties under their quotes' own blindings, and be padded with the winner's value.
+        let layouts = [(&hashed, padding_value), (&quoted, padding_value), (&quoted, quoted[0].value)];
+        layouts.into_iter().find_map(|(quoted, value)| {
             let mut scores = vec![quoted[0]];
             pad_scores(&mut scores, decision.rivals.len(), value, padding_salt);
             let is_padding =
@@ -40,7 +45,7 @@ impl RankingWitness {
             if quoted[1..].iter().any(is_padding) {
                 return None;
             }
-            scores.get_mut(..quoted.len())?.copy_from_slice(&quoted);
+            scores.get_mut(..quoted.len())?.copy_from_slice(quoted);
             let (opened, witness) = rank_scores(decision.trade_digest, side, &scores, &commit_all(&scores));
             (opened == *decision).then_some(witness)
         })

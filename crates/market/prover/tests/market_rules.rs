@@ -193,7 +193,6 @@ fn accept_only_later_publications_of_the_appointed_publisher() {
 }
 
 #[test]
-#[should_panic(expected = "the discarded publication verifies again")]
 fn refuse_a_discarded_publication_after_a_second_appointment() {
     let appoint_publisher =
         |market: &Market, name| apply_change(market, MarketChange::SetPricePublisher(derive_test_key(name)));
@@ -204,7 +203,17 @@ fn refuse_a_discarded_publication_after_a_second_appointment() {
 
     let market = appoint_publisher(&appoint_publisher(&market, "successor"), "publisher");
 
-    assert!(market.apply_publication(publication).is_none(), "the discarded publication verifies again");
+    assert!(
+        market.apply_publication(publication.clone()).is_none(),
+        "the discarded publication verifies again"
+    );
+    // An earlier release gave a publication of the second appointment the same signature.
+    let is_restored = |update_count| market.restore_publication(publication.clone(), update_count).is_some();
+    assert_eq!([1, 2, 3].map(is_restored), [false, false, true]);
+    let publication = Arc::new(market.sign_publication(ReferenceData::default(), 1_000, &key));
+    let market = appoint_publisher(&market, "publisher").apply_publication(publication.clone()).unwrap();
+    let market = appoint_publisher(&appoint_publisher(&market, "successor"), "publisher");
+    assert!(market.apply_publication(publication).is_none());
 }
 
 fn create_correction(market: &Market, edit_terms: impl FnOnce(&mut BondInstrument)) -> MarketChange {

@@ -63,7 +63,10 @@ impl UpdatesFile {
         );
         let mut market = market.replay_history(&updates, &scheduled_rolls);
         staged_updates.into_iter().for_each(|update| market.stage_update(update));
-        Ok(publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market))
+        let update_count = updates.len() as u64;
+        Ok(publication
+            .and_then(|publication| market.restore_publication(publication, update_count))
+            .unwrap_or(market))
     }
 }
 

@@ -76,6 +76,8 @@ pub struct DisclosedQuote {
     /// Certified: the price of a single line. For a package, the winner's net cash in the first line's currency, plus
     /// this quote's excess cost over all lines.
     pub score: i128,
+    /// If false, the decision has this score, but it may be padding for a dealer without a quote.
+    pub is_certified: bool,
 }
 
 impl_redacted_debug!(DisclosedQuote);
@@ -248,6 +250,10 @@ impl CertifiedAuction {
         }
         let are_prices_certified = lines.len() == 1 || !self.currency_values.is_empty();
         let describe_quote = |(quote, score): (&QuotedPrices, Opening)| DisclosedQuote {
+            // Only a hashed blinding tells a tie from the padding of a stored decision.
+            is_certified: score.value != witness.winner.value
+                || !self.currency_values.is_empty()
+                || !witness.rivals.contains(&score),
             reported_dealer: quote.dealer,
             prices: if are_prices_certified { quote.prices.clone() } else { Vec::new() },
             score: score.value,

@@ -158,7 +158,7 @@ impl Committee {
 
     /// Returns whether `order` fails under this member's market, and claims a later one.
     pub fn is_ahead_of_market(&self, order: &Order) -> bool {
-        order.request.terms.market_sequence > self.market.get_sequence()
+        u64::from(order.request.terms.market_sequence) > self.market.get_sequence()
             && check_order(&self.market, order, self.venue).is_err()
     }
 

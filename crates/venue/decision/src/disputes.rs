@@ -1,11 +1,11 @@
-//! Follows the ledger, answers the venue's challenges, and prunes the log of batches that can no longer have one.
+//! Follows the ledger, answers the venue's challenges, and decides when the log is pruned of batches that can no longer have one.
 
 use std::collections::VecDeque;
 
 use vireo_crypto::{PublicKey, Secret};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_protocol::{
-    Parameters, Stream, VenueId,
+    Stream, VenueId,
     rpc::{Cursor, LedgerResponse},
     wire::encode,
 };
@@ -118,13 +118,7 @@ impl Disputes {
         self.ledger.advance(now_ms, &mut effects.outbox)
     }
 
-    pub fn apply_update(
-        &mut self,
-        now_ms: u64,
-        parameters: &Parameters,
-        update: &LedgerUpdate,
-        effects: &mut Effects,
-    ) {
+    pub fn apply_update(&mut self, now_ms: u64, update: &LedgerUpdate) {
         match update {
             LedgerUpdate::Configuration(configuration) => {
                 self.defender.set_configuration(configuration.clone())
@@ -138,7 +132,6 @@ impl Disputes {
                 self.is_complete = true;
                 self.resumed_ms = self.resumed_ms.or(self.has_restarted.then_some(now_ms));
                 self.defender.prune_witnesses(header.ledger_time_ms);
-                self.prune_log(header.ledger_time_ms, parameters.get_max_response_period_ms(), effects);
             }
             LedgerUpdate::Submission { .. } | LedgerUpdate::Withheld { .. } | LedgerUpdate::Read { .. } => {}
         }
@@ -148,8 +141,14 @@ impl Disputes {
         [self.ledger.get_next_deadline_ms(), self.defender.get_next_deadline_ms()].into_iter().flatten().min()
     }
 
-    /// Every dispute event up to `ledger_time_ms` must have been handled.
-    fn prune_log(&mut self, ledger_time_ms: u64, response_period_ms: u64, effects: &mut Effects) {
+    /// Logs the cursor and returns `true` if a prune of the log is due. Every dispute event up to `ledger_time_ms` must
+    /// have been handled.
+    pub fn prepare_prune(
+        &mut self,
+        ledger_time_ms: u64,
+        response_period_ms: u64,
+        effects: &mut Effects,
+    ) -> bool {
         if self.checkpoints.back().map_or(self.logged_sequence, |(_, sequence)| *sequence)
             < self.next_sequence
         {
@@ -157,7 +156,7 @@ impl Disputes {
             self.checkpoints.push_back((self.get_ledger_time_ms(), self.next_sequence));
         }
         if ledger_time_ms < self.pruned_ms + PRUNE_INTERVAL_MS {
-            return;
+            return false;
         }
         let previous_sequence = self.logged_sequence;
         while let Some(&(checkpoint_ms, sequence)) = self.checkpoints.front()
@@ -166,15 +165,16 @@ impl Disputes {
             self.checkpoints.pop_front();
             self.logged_sequence = sequence;
         }
-        if self.pruned_ms <= self.max_retention_ms || self.logged_sequence != previous_sequence {
+        let is_due = self.pruned_ms <= self.max_retention_ms || self.logged_sequence != previous_sequence;
+        if is_due {
             effects.append_entry(
                 encode(&LogEntry::DisputeCursor(self.logged_sequence)),
                 ledger_time_ms,
                 // The first cursor is synced, so that a member that has signed nothing also detects its restart.
                 (self.pruned_ms == 0).then_some(Completion(CompletionKind::CursorSynced)),
             );
-            effects.prune_log(ledger_time_ms);
             self.pruned_ms = ledger_time_ms;
         }
+        is_due
     }
 }

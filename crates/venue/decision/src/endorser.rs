@@ -36,7 +36,6 @@ pub(crate) struct Endorser {
     losses: Losses,
     pub drop_copy: DropCopy,
     pub missed_notices: MissedNotices,
-    has_read_ledger: bool,
     /// (local time at which to ask for the certificate, root)
     fetch_timers: BTreeSet<(u64, Digest)>,
     /// The signatures for this member's own proposals, by batch id.
@@ -50,14 +49,12 @@ impl Endorser {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<Self, StartError> {
         let parameters = context.committee.configuration.parameters.clone();
-        let (losses, drop_copy, missed_notices, has_read_ledger, fetch_timers, own_endorsements) =
-            Default::default();
+        let (losses, drop_copy, missed_notices, fetch_timers, own_endorsements) = Default::default();
         let mut endorser = Self {
             store: Store::new(parameters.clone()),
             losses,
             drop_copy,
             missed_notices,
-            has_read_ledger,
             fetch_timers,
             own_endorsements,
         };
@@ -84,6 +81,10 @@ impl Endorser {
                 Ok(LogEntry::Losses(losses)) => {
                     losses.iter().for_each(|loss| endorser.losses.record_loss(*loss))
                 }
+                Ok(LogEntry::MissedNotices { gateway, is_snapshot, notices }) => {
+                    endorser.missed_notices.insert_notices(gateway, is_snapshot, notices.into_owned())
+                }
+                Ok(LogEntry::ExpiryCursor(time_ms)) => endorser.missed_notices.recovered_cursor_ms = time_ms,
                 Ok(LogEntry::DisputeCursor(sequence)) => dispute_sequence = sequence,
                 _ => return Err(StartError::InvalidLogEntry { entry_index }),
             }
@@ -120,6 +121,7 @@ impl Endorser {
         if !trades.is_empty() && self.store.get(&root).is_none() {
             let (trades, seal) = (Arc::<[_]>::from(trades), Some(sealed.seal));
             let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone(), seal });
+            self.missed_notices.logged_byte_count += entry.len();
             let signed = self.store.insert(root, coordinator, trades, seal);
             signed.sync_waiters = Some(BTreeSet::new());
             let retention_ms = signed.get_retention_ms(&context.committee.configuration.parameters);
@@ -307,12 +309,11 @@ impl Endorser {
         self.own_endorsements.clear();
     }
 
-    pub fn remove_expired(&mut self, context: &Context, ledger_time_ms: u64) {
-        // A recovered log can hold a whole segment of batches that expired long ago.
-        let is_recovering = !std::mem::replace(&mut self.has_read_ledger, true);
-        self.store.remove_expired(ledger_time_ms, |batch| {
-            if !is_recovering {
-                self.missed_notices.add_batch(&context.committee, batch);
+    pub fn remove_expired(&mut self, context: &mut Context, ledger_time_ms: u64) {
+        self.store.remove_expired(ledger_time_ms, |batch, expiry_ms| {
+            // A recovered log can hold a whole segment of batches that expired long ago.
+            if expiry_ms >= self.missed_notices.recovered_cursor_ms {
+                self.missed_notices.add_batch(context, ledger_time_ms, batch);
             }
         });
         self.losses.remove_expired(ledger_time_ms);

@@ -104,7 +104,7 @@ impl Intake<'_> {
                 .check_expiry(order)
                 .map_err(|error| OrderRefusal::Invalid { reason: error.to_string() }),
             // Either the gateway or this member lacks a market update, so another attempt may be valid.
-            Err(_) if order.request.terms.market_sequence != committee.market.get_sequence() => {
+            Err(_) if u64::from(order.request.terms.market_sequence) != committee.market.get_sequence() => {
                 Err(OrderRefusal::Busy { retry_after_ms: MARKET_RETRY_MS })
             }
             Err(error) => Err(OrderRefusal::Invalid { reason: error.to_string() }),

@@ -130,7 +130,7 @@ impl LateGateways {
         self.outages.get(gateway).is_some_and(|outage| now_ms < outage.start_ms + RESTART_WINDOW_MS)
     }
 
-    /// Returns whether the gateway may time out requests that a lost part of its log could have answered.
+    /// Returns whether the gateway may ignore requests that a lost part of its log could have answered.
     pub fn is_recovering(&self, now_ms: u64, gateway: &PublicKey) -> bool {
         (self.outages.get(gateway).and_then(|outage| outage.reconnected_ms))
             .is_some_and(|time_ms| now_ms < time_ms + RESTART_WINDOW_MS)

@@ -8,7 +8,10 @@ use vireo_market::messages::QuotedPrices;
 use vireo_protocol::{Decision, DecisionCertificate};
 use vireo_prover::RankingWitness;
 
-use crate::{batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms, losses::Loss};
+use crate::{
+    batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms, losses::Loss,
+    missed_notices::CertifiedNotice,
+};
 
 /// The discriminant is the format version: a changed layout takes a new one.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,6 +34,14 @@ pub(crate) enum LogEntry<'a> {
     } = 6,
     /// Precedes the reports of these losses.
     Losses(Cow<'a, [Loss]>) = 8,
+    /// Oldest first. A snapshot replaces the gateway's earlier notices.
+    MissedNotices {
+        gateway: PublicKey,
+        is_snapshot: bool,
+        notices: Cow<'a, [CertifiedNotice]>,
+    } = 9,
+    /// Earlier entries have the missed notices of every batch that expired before this ledger time.
+    ExpiryCursor(u64) = 10,
 }
 
 /// A trade of a batch with discriminant 4, which has no currency values and no padding.

@@ -321,17 +321,23 @@ impl DecisionCore {
 
     fn apply_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
         for update in updates {
-            let Context { now_ms, effects, committee, disputes, .. } = &mut self.context;
-            disputes.apply_update(*now_ms, &committee.configuration.parameters, &update, effects);
+            self.context.disputes.apply_update(self.context.now_ms, &update);
             match update {
                 LedgerUpdate::Configuration(configuration) => self.set_configuration(configuration),
-                LedgerUpdate::Complete(header) => {
-                    self.endorser.remove_expired(&self.context, header.ledger_time_ms)
-                }
+                LedgerUpdate::Complete(header) => self.remove_expired(header.ledger_time_ms),
                 _ => {}
             }
         }
         self.check_catch_up();
+    }
+
+    fn remove_expired(&mut self, ledger_time_ms: u64) {
+        self.endorser.remove_expired(&mut self.context, ledger_time_ms);
+        let Context { effects, committee, disputes, .. } = &mut self.context;
+        let response_period_ms = committee.configuration.parameters.get_max_response_period_ms();
+        if disputes.prepare_prune(ledger_time_ms, response_period_ms, effects) {
+            self.endorser.missed_notices.prune_log(ledger_time_ms, effects);
+        }
     }
 
     /// A signature names the committee's revision, and a member signs only for the latest that it knows. What it has

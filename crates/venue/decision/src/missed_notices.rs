@@ -1,6 +1,8 @@
 //! Keeps the sealed quotes of expired batches for the clients' gateways that may not have received them.
 //!
 //! A gateway starts no trade while it is down, so its latest notices cover an outage of any duration.
+//!
+//! The notices are in the log, which is not pruned beyond their latest snapshot.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,32 +12,35 @@ use std::{
 use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::messages::{SealedNotice, ToMember};
-use vireo_protocol::DecisionCertificate;
+use vireo_protocol::{DecisionCertificate, wire::encode};
 
 use crate::{
-    batch::TradeRecord, book::count_bytes, committee::Committee, context::Context, notices::create_notices,
-    store::SignedBatch,
+    batch::TradeRecord, book::count_bytes, completion::Effects, context::Context, log_entry::LogEntry,
+    notices::create_notices, store::SignedBatch,
 };
 
 /// Past this size, a gateway's oldest notices are dropped.
 const MAX_BYTES_PER_GATEWAY: usize = 4 << 20;
+/// A snapshot is written once the batches that were logged since the previous one have this many times its size.
+const LOG_BYTES_PER_SNAPSHOT_BYTE: usize = 4;
+
+pub(crate) type CertifiedNotice = (Arc<DecisionCertificate>, SealedNotice);
 
 #[derive(Default)]
 struct GatewayNotices {
     /// By trade digest.
-    notices: HashMap<Digest, (Arc<DecisionCertificate>, SealedNotice)>,
+    notices: HashMap<Digest, CertifiedNotice>,
     /// The keys of `notices`, oldest first.
     trade_digests: VecDeque<Digest>,
     byte_count: usize,
 }
 
 impl GatewayNotices {
-    fn insert_notice(&mut self, certificate: Arc<DecisionCertificate>, notice: SealedNotice) {
-        let trade_digest = notice.decision.decision.trade_digest;
+    fn insert_notice(&mut self, entry: CertifiedNotice) {
+        let trade_digest = entry.1.decision.decision.trade_digest;
         if self.notices.contains_key(&trade_digest) {
             return;
         }
-        let entry = (certificate, notice);
         self.byte_count += count_bytes(&entry);
         self.notices.insert(trade_digest, entry);
         self.trade_digests.push_back(trade_digest);
@@ -50,7 +55,13 @@ impl GatewayNotices {
 pub(crate) struct MissedNotices {
     /// When the current connection of each gateway was established.
     connection_times_ms: HashMap<PublicKey, u64>,
-    gateways: HashMap<PublicKey, GatewayNotices>,
+    gateways: BTreeMap<PublicKey, GatewayNotices>,
+    /// An earlier process has handled the batches that expired before this ledger time.
+    pub recovered_cursor_ms: u64,
+    /// The retention key of this process's latest snapshot. Later notices have no lower one.
+    snapshot_ms: Option<u64>,
+    /// The size of the batches that were logged since that snapshot.
+    pub logged_byte_count: usize,
 }
 
 impl MissedNotices {
@@ -65,8 +76,9 @@ impl MissedNotices {
     }
 
     /// Keeps the notices of the clients whose gateways have not been connected ever since the batch was certified.
-    pub fn add_batch(&mut self, committee: &Committee, batch: &SignedBatch) {
+    pub fn add_batch(&mut self, context: &mut Context, ledger_time_ms: u64, batch: &SignedBatch) {
         let Some(certificate) = &batch.certificate else { return };
+        let committee = &context.committee;
         let is_missed = |trade: &TradeRecord| {
             committee.find_gateway(&trade.client).is_some_and(|gateway| {
                 self.connection_times_ms.get(&gateway).is_none_or(|time_ms| *time_ms >= batch.certified_ms)
@@ -74,10 +86,45 @@ impl MissedNotices {
         };
         for (gateway, notices) in create_notices(committee, batch, is_missed) {
             // A winner's notice has no quotes.
-            for notice in notices.into_iter().filter(|notice| !notice.sealed_quotes.0.is_empty()) {
-                self.gateways.entry(gateway).or_default().insert_notice(certificate.clone(), notice);
+            let notices: Vec<_> = (notices.into_iter())
+                .filter(|notice| !notice.sealed_quotes.0.is_empty())
+                .map(|notice| (certificate.clone(), notice))
+                .collect();
+            if !notices.is_empty() {
+                let entry =
+                    LogEntry::MissedNotices { gateway, is_snapshot: false, notices: (&notices).into() };
+                context.effects.append_entry(encode(&entry), ledger_time_ms, None);
+                self.insert_notices(gateway, false, notices);
             }
         }
+    }
+
+    /// Applies a [`LogEntry::MissedNotices`].
+    pub fn insert_notices(&mut self, gateway: PublicKey, is_snapshot: bool, notices: Vec<CertifiedNotice>) {
+        if is_snapshot {
+            self.gateways.remove(&gateway);
+        }
+        let kept = self.gateways.entry(gateway).or_default();
+        notices.into_iter().for_each(|notice| kept.insert_notice(notice));
+    }
+
+    /// Prunes the entries whose retention keys are below `ledger_time_ms`, as far as the log keeps every notice.
+    ///
+    /// [`Self::add_batch`] must have had each batch that expired before `ledger_time_ms`.
+    pub fn prune_log(&mut self, ledger_time_ms: u64, effects: &mut Effects) {
+        let byte_count: usize = self.gateways.values().map(|kept| kept.byte_count).sum();
+        self.snapshot_ms.take_if(|_| self.logged_byte_count >= LOG_BYTES_PER_SNAPSHOT_BYTE * byte_count);
+        let snapshot_ms = *self.snapshot_ms.get_or_insert_with(|| {
+            for (&gateway, kept) in &self.gateways {
+                let notices = kept.trade_digests.iter().map(|digest| kept.notices[digest].clone()).collect();
+                let entry = LogEntry::MissedNotices { gateway, is_snapshot: true, notices };
+                effects.append_entry(encode(&entry), ledger_time_ms, None);
+            }
+            self.logged_byte_count = 0;
+            ledger_time_ms
+        });
+        effects.append_entry(encode(&LogEntry::ExpiryCursor(ledger_time_ms)), ledger_time_ms, None);
+        effects.prune_log(snapshot_ms);
     }
 
     pub fn send_notices(&self, context: &mut Context, gateway: PublicKey, trade_digests: &BTreeSet<Digest>) {

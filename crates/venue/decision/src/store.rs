@@ -248,14 +248,14 @@ impl Store {
         }
     }
 
-    /// Passes each batch that it removes to `visit_batch`.
-    pub fn remove_expired(&mut self, ledger_time_ms: u64, mut visit_batch: impl FnMut(&SignedBatch)) {
+    /// Passes each batch that it removes to `visit_batch`, with the ledger time at which it expired.
+    pub fn remove_expired(&mut self, ledger_time_ms: u64, mut visit_batch: impl FnMut(&SignedBatch, u64)) {
         while let Some(&(expiry_ms, root)) = self.expiries.first()
             && expiry_ms < ledger_time_ms
         {
             self.expiries.pop_first();
             let batch = self.batches.remove(&root).expect("every expiry has a batch");
-            visit_batch(&batch);
+            visit_batch(&batch, expiry_ms);
             if batch.certificate.is_none() {
                 self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
             }

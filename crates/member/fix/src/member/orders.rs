@@ -279,7 +279,10 @@ impl Member {
             }
             let has_expired = open.is_restored && !stored.is_within_lease(context);
             let call = match stored.order.clone() {
-                Some(order) if !stored.is_stopped() && !has_expired => Call::SubmitOrder { member, order },
+                Some(order) if !stored.is_stopped() && !open.is_restored => {
+                    Call::SubmitOrder { member, order }
+                }
+                Some(order) if !stored.is_stopped() && !has_expired => Call::ResumeOrder { member, order },
                 // The gateway records it as failed, so a delayed copy of the first submission cannot trade.
                 Some(order) if stored.cancellation_id.is_none() => Call::SubmitOrder {
                     member,

@@ -87,7 +87,9 @@ impl ModelGateway {
             return None;
         }
         Some(match call.clone() {
-            Call::SubmitOrder { member, order } => self.submit_order(member, order),
+            Call::SubmitOrder { member, order } | Call::ResumeOrder { member, order } => {
+                self.submit_order(member, order)
+            }
             Call::SubmitCancelledOrder { member, order } => {
                 let order_id = order.order_id.clone();
                 match self.submit_order(member.clone(), order) {

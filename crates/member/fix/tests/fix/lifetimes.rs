@@ -87,6 +87,21 @@ fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
 }
 
 #[test]
+fn tell_the_gateway_that_an_order_is_from_an_earlier_process() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+
+    fixture.restart_process();
+    while !fixture.calls.iter().any(|(_, call)| matches!(call, Call::ResumeOrder { .. })) {
+        let has_progress = fixture.sync_command().map(|actions| fixture.perform_actions(actions)).is_some()
+            || (0..fixture.calls.len()).any(|index| fixture.answer_call(index));
+
+        assert!(has_progress, "the acceptor has not resumed the order");
+    }
+}
+
+#[test]
 fn cancel_an_order_although_a_kill_follows_the_request() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
@@ -280,7 +295,9 @@ fn submit_only_cancellations_while_the_gateway_catches_up() {
     fixture.expect_messages(&client, &["35=A"]);
 
     let order_calls = fixture.calls.iter().filter_map(|(_, call)| match call {
-        Call::SubmitOrder { order, .. } => Some(format!("submit {}", order.order_id)),
+        Call::SubmitOrder { order, .. } | Call::ResumeOrder { order, .. } => {
+            Some(format!("submit {}", order.order_id))
+        }
         Call::CancelOrder { order_id, .. } => Some(format!("cancel {order_id}")),
         _ => None,
     });

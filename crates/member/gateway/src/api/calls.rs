@@ -278,6 +278,12 @@ pub enum Call {
         member: MemberId,
         order: NewOrder,
     },
+    /// [`Call::SubmitOrder`] for an order that a front end has restored from its log. If the gateway lacks the order, it
+    /// ends without an attempt if the kill switch may have been on since its receipt.
+    ResumeOrder {
+        member: MemberId,
+        order: NewOrder,
+    },
 }
 
 impl_redacted_debug!(Call);

@@ -77,6 +77,7 @@ fn may_accept_later_copy(call: &Call, error: &ApiError) -> bool {
             call,
             Call::SubmitOrder { .. }
                 | Call::SubmitCancelledOrder { .. }
+                | Call::ResumeOrder { .. }
                 | Call::AcceptPrice { .. }
                 | Call::CancelOrder { .. }
                 | Call::RequestPrices { .. }

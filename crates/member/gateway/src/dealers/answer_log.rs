@@ -1,4 +1,6 @@
 //! What a restarted gateway must know of its earlier answers, since a venue can repeat any open request.
+//!
+//! Each expiry here is a [`super::requests::compute_full_expiry_ms`].
 
 use std::collections::BTreeSet;
 
@@ -57,14 +59,9 @@ impl Context {
         self.log.append_change(LogRecord::Answer(record));
     }
 
-    pub(super) fn log_unquoted_request(
-        &mut self,
-        order_expiry_ms: u64,
-        digest: Digest,
-        dealer: AccountIndex,
-    ) {
-        if !self.is_request_unquoted(order_expiry_ms, digest, dealer) {
-            let key = (order_expiry_ms, digest, self.accounts[dealer].keys.get_account());
+    pub(super) fn log_unquoted_request(&mut self, full_expiry_ms: u64, digest: Digest, dealer: AccountIndex) {
+        if !self.is_request_unquoted(full_expiry_ms, digest, dealer) {
+            let key = (full_expiry_ms, digest, self.accounts[dealer].keys.get_account());
             self.log_answer(AnswerRecord::Unquoted(key));
             self.log.request_sync();
         }
@@ -72,20 +69,20 @@ impl Context {
 
     pub(super) fn is_request_unquoted(
         &self,
-        order_expiry_ms: u64,
+        full_expiry_ms: u64,
         digest: Digest,
         dealer: AccountIndex,
     ) -> bool {
         self.answers.unquoted_requests.contains(&(
-            order_expiry_ms,
+            full_expiry_ms,
             digest,
             self.accounts[dealer].keys.get_account(),
         ))
     }
 
-    pub(super) fn log_quoted_expiry(&mut self, order_expiry_ms: u64) {
-        if order_expiry_ms > self.answers.max_quoted_expiry_ms {
-            self.log_answer(AnswerRecord::MaxQuotedExpiry(order_expiry_ms.saturating_add(EXPIRY_LEAD_MS)));
+    pub(super) fn log_quoted_expiry(&mut self, full_expiry_ms: u64) {
+        if full_expiry_ms > self.answers.max_quoted_expiry_ms {
+            self.log_answer(AnswerRecord::MaxQuotedExpiry(full_expiry_ms.saturating_add(EXPIRY_LEAD_MS)));
         }
     }
 }

@@ -89,8 +89,7 @@ struct Answer {
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.
     may_have_earlier_quote: bool,
-    /// Whether the dealer is not asked, since a lost part of the log may hold its final answer, or since its quote
-    /// may expire too early to win.
+    /// Whether the dealer is not asked, since its quote may expire too early to win.
     is_withheld: bool,
     /// Whether the log has synced that the request was declined or has missed its auction.
     is_closure_synced: bool,
@@ -153,7 +152,7 @@ pub(crate) struct Dealers {
     /// When every quote from before this gateway started has expired. It is 0 if no account had events by then.
     recovery_end_ms: Option<u64>,
     latest_block: LatestBlock,
-    /// The latest expiry of an order that may have been quoted before this gateway started.
+    /// The latest full expiry of an order that may have been quoted before this gateway started.
     max_earlier_expiry_ms: u64,
     /// Whether no answer can leave, because another process may hold the gateway's lease. No request is shown then.
     pub is_fenced: bool,
@@ -244,7 +243,7 @@ impl Dealers {
                 .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
                 .collect();
             let event = EventKind::Quote { request_id: *digest, order_alias, state, cover_prices };
-            if requires_sync && context.is_request_unquoted(self.get_order_expiry_ms(digest), *digest, dealer)
+            if requires_sync && context.is_request_unquoted(self.get_full_expiry_ms(digest), *digest, dealer)
             {
                 context.log.run_after_sync(SyncAction::EmitEvent(dealer, event));
             } else {

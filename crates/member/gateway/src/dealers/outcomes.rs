@@ -9,7 +9,11 @@ use vireo_protocol::{
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
 };
 
-use super::{Answer, Dealers, client_limits::Pair, requests::EXPIRY_TOLERANCE_MS};
+use super::{
+    Answer, Dealers,
+    client_limits::Pair,
+    requests::{EXPIRY_TOLERANCE_MS, compute_full_expiry_ms},
+};
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{OrderAlias, QuoteState},
@@ -184,7 +188,7 @@ impl Dealers {
 
     /// Logs that the request has ended without a quote, so that no restart shows it to the dealer again.
     pub(super) fn log_closure(&self, context: &mut Context, digest: Digest, dealer: AccountIndex) {
-        context.log_unquoted_request(self.get_order_expiry_ms(&digest), digest, dealer);
+        context.log_unquoted_request(self.get_full_expiry_ms(&digest), digest, dealer);
         context.log.run_after_sync(SyncAction::ConfirmClosure(digest, dealer));
     }
 
@@ -406,8 +410,8 @@ impl Dealers {
         (dealer, self.requests[digest].request.authorization.body.client)
     }
 
-    pub(super) fn get_order_expiry_ms(&self, digest: &Digest) -> u64 {
-        self.requests[digest].request.authorization.body.expiry_ms
+    pub(super) fn get_full_expiry_ms(&self, digest: &Digest) -> u64 {
+        compute_full_expiry_ms(&self.requests[digest].request)
     }
 
     fn is_sent_for_attempt(&mut self, digest: &Digest, dealer: AccountIndex, attempt: u16) -> bool {

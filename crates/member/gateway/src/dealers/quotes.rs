@@ -339,7 +339,7 @@ impl Dealers {
         }
         let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
         let received_ms = self.requests[digest].received_ms;
-        context.log_quoted_expiry(self.get_order_expiry_ms(digest));
+        context.log_quoted_expiry(self.get_full_expiry_ms(digest));
         if self.exclusive_quotes.contains(&(received_ms, *digest, dealer)) {
             context.accounts.update_allocator(dealer).cancel_exclusive_requests(Holder::Quote(*digest));
         }

@@ -13,7 +13,7 @@ use super::{Answer, Dealers, InboundQuoteRequest, OpenRequest, VenueReports};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, RequestedLine},
-    context::{Completed, Context},
+    context::{Completed, Context, ORDER_EXPIRY_MARGIN_MS},
 };
 
 /// Past this count, requests are dropped and their auctions close without the dealer.
@@ -51,6 +51,14 @@ fn verify_requests<'a>(
 
 fn is_request_live(context: &Context, request: &Request) -> bool {
     context.complete.is_some_and(|complete| complete.ledger_time_ms < request.authorization.body.expiry_ms)
+}
+
+/// Returns the expiry of an attempt with the full lifetime that was signed at the same time as `request`.
+///
+/// Unlike their own expiries, it orders a correct client's attempts by age.
+pub(super) fn compute_full_expiry_ms(request: &Request) -> u64 {
+    let reduction_ms = ORDER_EXPIRY_MARGIN_MS.min(request.terms.expiry_reduction_ms.into());
+    request.authorization.body.expiry_ms.saturating_add(reduction_ms)
 }
 
 pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
@@ -170,7 +178,7 @@ impl Dealers {
         }
         if self.requests.contains_key(&digest) {
             self.add_inbound_request(context, inbound);
-        } else if inbound.request.terms.market_sequence > context.market.get_sequence()
+        } else if u64::from(inbound.request.terms.market_sequence) > context.market.get_sequence()
             && check_request(&context.market, &inbound.request, venue).is_err()
         {
             self.defer_request(inbound);
@@ -261,9 +269,15 @@ impl Dealers {
             return;
         }
         let order_expiry_ms = request.authorization.body.expiry_ms;
+        // Only the first copy's terms are verified.
+        let known_request = self.requests.get(&digest).map_or(&request, |open| &open.request);
+        let (full_expiry_ms, is_counted) = (
+            compute_full_expiry_ms(known_request),
+            !self.is_uncounted_repeat(context, dealer, known_request),
+        );
         if self.ended_requests.contains(dealer, digest, &request.authorization.body)
             || (self.find_answer(&digest, dealer).is_none()
-                && context.is_request_unquoted(order_expiry_ms, digest, dealer))
+                && context.is_request_unquoted(full_expiry_ms, digest, dealer))
         {
             return send_decline(context, sender, venue, digest, dealer);
         }
@@ -291,9 +305,7 @@ impl Dealers {
             }
         }
         let may_have_earlier_quote = self.is_recovering(context.now_ms)
-            && (order_expiry_ms <= self.max_earlier_expiry_ms || order_expiry_ms > max_expiry_ms);
-        let known_request = self.requests.get(&digest).map_or(&request, |open| &open.request);
-        let is_counted = !self.is_uncounted_repeat(context, dealer, known_request);
+            && (full_expiry_ms <= self.max_earlier_expiry_ms || full_expiry_ms > max_expiry_ms);
         let open = self.requests.entry(digest).or_insert_with(|| {
             let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
             self.expiries.insert((expiry_ms, digest));
@@ -347,9 +359,13 @@ impl Dealers {
             if self.quote_accepted_price(context, digest, dealer) {
                 return;
             }
-            let may_expire_early =
-                expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context));
-            if may_expire_early || (may_have_earlier_quote && context.replicas.failures.is_log_outdated) {
+            // A lost part of the log may hold the dealer's final answer. Without a response the auction is repeated,
+            // whereas a timeout would let a worse quote win.
+            if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
+                self.requests.get_mut(&digest).expect("the request is open").answers.pop();
+                return self.digests.remove(order_alias, digest);
+            }
+            if expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context)) {
                 return self.withhold_request(context, digest, dealer);
             }
             self.schedule_timeout(context, digest, dealer);

@@ -10,6 +10,7 @@ use crate::{
     context::{CallResult, Caller, Context, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
     front_end::LedgerClock,
+    held_orders::SubmissionKind,
     orders::list_order_ids,
     reads::{get_balances, get_stream_head},
     venue_lists::{get_venues, set_venues},
@@ -20,6 +21,7 @@ fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<A
     match call {
         Call::SubmitOrder { member, .. }
         | Call::SubmitCancelledOrder { member, .. }
+        | Call::ResumeOrder { member, .. }
         | Call::CheckOrder { member, .. }
         | Call::HoldOrder { member, .. }
         | Call::RequestPrices { member, .. }
@@ -103,13 +105,13 @@ impl GatewayCore {
         caller: Caller,
         account: AccountIndex,
         order: NewOrder,
-        is_cancelled: bool,
+        kind: SubmissionKind,
     ) -> CallResult {
         let unix_ms = self.get_receipt_time_ms();
         let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
         // A duplicate must not cancel an original that followed the kill switch.
-        let is_cancelled = is_cancelled
-            || (context.has_kill_switch_missed(account, &order, unix_ms)
+        let is_cancelled = kind == SubmissionKind::Cancelled
+            || (context.has_kill_switch_missed(account, &order, kind, unix_ms)
                 && orders.check_order(context, account, &order)
                     == Ok(Some(Reply::OrderChecked { is_new: true })));
         let result = orders.submit_order(context, reads, caller, account, order);
@@ -153,12 +155,12 @@ impl GatewayCore {
                 context.accounts[account].record_call(caller, Setting::KillSwitch);
                 if is_on {
                     orders.cancel_orders(context, account);
-                    context.accounts[account].held_orders.cancel_all_orders();
-                } else if context.accounts[account].controls.is_kill_switch_on {
-                    // These arrived while it was on.
-                    context.accounts[account].held_orders.cancel_all_orders();
-                    let end_ms = self.get_receipt_time_ms();
-                    self.context.record_kill_switch_end(account, end_ms);
+                }
+                if is_on || context.accounts[account].controls.is_kill_switch_on {
+                    let unix_ms = self.get_receipt_time_ms();
+                    self.context.record_kill_switch_use(account, unix_ms);
+                } else {
+                    context.accounts[account].held_orders.mark_kill_switch_end();
                 }
                 self.dealers.set_kill_switch(&mut self.context, caller, account, is_on)
             }
@@ -186,8 +188,13 @@ impl GatewayCore {
             }
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
-            Call::SubmitOrder { order, .. } => self.submit_order(caller, account, order, false),
-            Call::SubmitCancelledOrder { order, .. } => self.submit_order(caller, account, order, true),
+            Call::SubmitOrder { order, .. } => self.submit_order(caller, account, order, SubmissionKind::New),
+            Call::ResumeOrder { order, .. } => {
+                self.submit_order(caller, account, order, SubmissionKind::Resumed)
+            }
+            Call::SubmitCancelledOrder { order, .. } => {
+                self.submit_order(caller, account, order, SubmissionKind::Cancelled)
+            }
             Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
             Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {

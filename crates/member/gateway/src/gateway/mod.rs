@@ -352,9 +352,11 @@ impl GatewayCore {
     fn advance_replicas(&mut self) {
         let Self { context, orders, dealers, .. } = self;
         context.replicate_failures(|context, failure| orders.report_final_failure(context, failure));
-        for account in context.replicate_controls() {
-            if context.accounts[account].controls.is_kill_switch_on {
+        for (account, has_kill_switch_been_on) in context.replicate_controls() {
+            if has_kill_switch_been_on {
                 orders.cancel_orders(context, account);
+            }
+            if context.accounts[account].controls.is_kill_switch_on {
                 dealers.decline_open_requests(context, account);
             }
             orders.handle_limits_change(context, account);

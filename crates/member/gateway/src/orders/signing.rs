@@ -39,6 +39,7 @@ pub(super) struct UnsignedAttempt {
     keys: Arc<AccountKeys>,
     draft: OrderDraft,
     date_bound: Option<DateBound>,
+    expiry_reduction_ms: u32,
 }
 
 pub(crate) struct SignedAttempt {
@@ -161,6 +162,7 @@ impl Orders {
             keys: account.keys.clone(),
             draft,
             date_bound,
+            expiry_reduction_ms: (ledger_time_ms + context.get_attempt_lifetime_ms() - expiry_ms) as u32,
         });
         let phase = Phase::Signing(Box::new(Signing {
             expiry_ms,
@@ -185,14 +187,29 @@ impl Orders {
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
             let keys: Vec<_> = attempts.iter().map(|attempt| attempt.keys.clone()).collect();
             let (ids, orders): (Vec<_>, _) = (attempts.into_iter().zip(&keys))
-                .map(|(UnsignedAttempt { nullifier, fingerprint, draft, date_bound, .. }, keys)| {
+                .map(|(attempt, keys)| {
+                    let UnsignedAttempt {
+                        nullifier,
+                        fingerprint,
+                        draft,
+                        date_bound,
+                        expiry_reduction_ms,
+                        ..
+                    } = attempt;
                     let memo_salt =
                         seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
                     let input_binding =
                         if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
                     (
                         (nullifier, draft.attempt),
-                        UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound },
+                        UnsignedOrder {
+                            keys,
+                            draft,
+                            memo_salt,
+                            input_binding,
+                            date_bound,
+                            expiry_reduction_ms,
+                        },
                     )
                 })
                 .unzip();

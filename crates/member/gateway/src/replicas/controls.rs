@@ -27,6 +27,8 @@ struct ControlsCopy {
     /// The later of its writer's two clocks: that of the host, and that of the ledger.
     written_unix_ms: u64,
     controls: ControlsMap,
+    /// The latest [`LogRecord::KillSwitchEnded`] of each account. A disk with another value has missed a use of the switch.
+    kill_switch_end_times_ms: BTreeMap<PublicKey, u64>,
 }
 
 #[derive(Default)]
@@ -71,9 +73,13 @@ impl ControlReplicas {
     }
 }
 
-/// Replaces the largest limits that do not fit by the kill switch, so that their loss fails closed.
-fn truncate_controls(mut controls: ControlsMap) -> ControlsMap {
-    while count_bytes(&controls) + size_of::<u64>() + TAG_BYTES > get_max_register_bytes(CONTROLS_INDEX) {
+/// Omits the end times, and then replaces the largest limits that do not fit by the kill switch, so that their loss fails closed.
+fn truncate_controls(mut copy: ControlsCopy) -> ControlsCopy {
+    while count_bytes(&copy) + TAG_BYTES > get_max_register_bytes(CONTROLS_INDEX) {
+        if !std::mem::take(&mut copy.kill_switch_end_times_ms).is_empty() {
+            continue;
+        }
+        let controls = &mut copy.controls;
         let largest = controls.values_mut().max_by_key(|controls| count_bytes(&**controls));
         let stopped = Controls { is_kill_switch_on: true, ..Controls::default() };
         if std::mem::replace(largest.expect("the map is not empty"), stopped.clone()).limits == stopped.limits
@@ -81,7 +87,7 @@ fn truncate_controls(mut controls: ControlsMap) -> ControlsMap {
             controls.pop_last();
         }
     }
-    controls
+    copy
 }
 
 impl Context {
@@ -123,16 +129,16 @@ impl Context {
         }
     }
 
-    /// Returns the accounts whose controls a later disk's copy has replaced.
-    pub fn replicate_controls(&mut self) -> Vec<AccountIndex> {
+    /// Returns the accounts whose controls a later disk has changed, and for each whether its kill switch has been on.
+    pub fn replicate_controls(&mut self) -> Vec<(AccountIndex, bool)> {
         let mut changed_accounts = Vec::new();
         if self.replicas.is_restored() {
             let min_version = self.replicas.controls.version + 1;
-            for (_, version, ControlsCopy { written_unix_ms, controls }) in
-                self.replicas.client.take_fetched_values(..=CONTROLS_INDEX, min_version)
+            for (_, version, copy) in
+                self.replicas.client.take_fetched_values::<ControlsCopy>(..=CONTROLS_INDEX, min_version)
             {
-                self.mark_unordered_changes(written_unix_ms);
-                changed_accounts = self.adopt_controls(version, controls);
+                self.mark_unordered_changes(copy.written_unix_ms);
+                changed_accounts = self.adopt_controls(version, copy);
             }
             self.finish_stage();
         }
@@ -144,12 +150,14 @@ impl Context {
             self.log.run_after_sync(SyncAction::Reply(caller, Reply::Controls(controls)));
         }
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
-            let written_unix_ms = self.get_unix_time_ms();
+            let copy = truncate_controls(ControlsCopy {
+                written_unix_ms: self.get_unix_time_ms(),
+                controls: self.accounts.list_controls(),
+                kill_switch_end_times_ms: self.log.kill_switch_end_times_ms.clone(),
+            });
             let replicas = &mut self.replicas.controls;
             // That version is of this process's epoch, which a quorum has.
             replicas.version = self.replicas.failures.applied_version.max(replicas.version + 1);
-            let copy =
-                ControlsCopy { written_unix_ms, controls: truncate_controls(self.accounts.list_controls()) };
             replicas.stage = Stage::Syncing(replicas.version, copy);
             replicas.written_change_count = replicas.change_count;
             self.log.append_change(self.replicas.create_log_record());
@@ -192,13 +200,22 @@ impl Context {
     }
 
     /// Takes over a later disk's controls, except for the settings that this process has replaced since.
-    fn adopt_controls(&mut self, version: u64, mut copies: ControlsMap) -> Vec<AccountIndex> {
+    fn adopt_controls(&mut self, version: u64, copy: ControlsCopy) -> Vec<(AccountIndex, bool)> {
+        let ControlsCopy { controls: mut copies, kill_switch_end_times_ms: mut missed_ends_ms, .. } = copy;
+        missed_ends_ms.retain(|key, end_ms| self.log.kill_switch_end_times_ms.get(key) != Some(end_ms));
+        for (&key, &end_ms) in &missed_ends_ms {
+            let own_end_ms = self.log.kill_switch_end_times_ms.get(&key).copied();
+            self.save_kill_switch_end(key, end_ms.max(own_end_ms.unwrap_or(0)));
+        }
         let (replicas, mut changed_accounts) = (&mut self.replicas.controls, Vec::new());
         (replicas.version, replicas.change_count) = (version, replicas.change_count + 1);
         let mut own_controls = self.accounts.list_controls();
-        for key in BTreeSet::from_iter(own_controls.keys().chain(copies.keys()).copied()) {
+        for key in BTreeSet::from_iter(
+            own_controls.keys().chain(copies.keys()).chain(missed_ends_ms.keys()).copied(),
+        ) {
             let [own, mut copy] =
                 [&mut own_controls, &mut copies].map(|map| map.remove(&key).unwrap_or_default());
+            let is_on_in_copy = copy.is_kill_switch_on;
             match replicas.unreplicated_settings.get(&(key, Setting::KillSwitch)) {
                 None => {}
                 Some(0) => copy.is_kill_switch_on |= own.is_kill_switch_on,
@@ -210,11 +227,22 @@ impl Context {
                 Some(0) => copy.is_kill_switch_on |= copy.limits != own.limits,
                 Some(_) => copy.limits = own.limits.clone(),
             }
+            let has_been_on = is_on_in_copy
+                || copy.is_kill_switch_on
+                || own.is_kill_switch_on
+                || missed_ends_ms.contains_key(&key);
+            if let Some(account) = self.accounts.find_account(&key) {
+                let held_orders = &mut self.accounts[account].held_orders;
+                held_orders.has_kill_switch_been_on |= has_been_on;
+                if is_on_in_copy {
+                    held_orders.cancel_marked_orders();
+                }
+                changed_accounts.extend((has_been_on || copy != own).then_some((account, has_been_on)));
+            }
             if copy != own {
                 tracing::warn!(account = %key, copy.is_kill_switch_on, "restored controls that this disk lacked");
                 self.log.append_change(LogRecord::ControlsSet(key, copy.clone()));
                 self.accounts.restore_controls(key, copy);
-                changed_accounts.extend(self.accounts.find_account(&key));
             }
         }
         for reply in &mut replicas.replies {

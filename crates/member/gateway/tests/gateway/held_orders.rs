@@ -179,7 +179,6 @@ fn count_trades_of_held_order(fixture: Fixture) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "an order from before the end of the kill switch has traded")]
 fn trade_no_held_order_if_the_kill_switch_ends_on_an_empty_disk() {
     let mut fixture = Fixture::new_funded(1);
     turn_kill_switch_on(&mut fixture);
@@ -191,7 +190,6 @@ fn trade_no_held_order_if_the_kill_switch_ends_on_an_empty_disk() {
 }
 
 #[test]
-#[should_panic(expected = "an order from before the end of the kill switch has traded")]
 fn trade_no_held_order_if_the_kill_switch_ends_on_an_older_disk() {
     let mut fixture = Fixture::new_funded(1);
     let old_disk = fixture.simulation.copy_disk(get_gateway(CLIENT));
@@ -223,7 +221,6 @@ fn count_trades_of_unannounced_order(host_clock: HostClock) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "an order from before the end of the kill switch has traded")]
 fn trade_no_unannounced_order_if_the_kill_switch_ends_at_a_start_with_a_late_host_clock() {
     assert_eq!(
         count_trades_of_unannounced_order(|now_ms| RESTART_TIME_MS + now_ms),
@@ -234,4 +231,78 @@ fn trade_no_unannounced_order_if_the_kill_switch_ends_at_a_start_with_a_late_hos
     let trade_count = count_trades_of_unannounced_order(|now_ms| RESTART_TIME_MS + now_ms - 5_000);
 
     assert_eq!(trade_count, 0, "an order from before the end of the kill switch has traded");
+}
+
+fn send_at_start(fixture: &mut Fixture, states: &[bool]) {
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let calls = states.iter().map(|&is_on| Call::SetKillSwitch { member: parse_member(CLIENT), is_on });
+    let request = GatewayRequest((1 << 40..).zip(calls).collect());
+    fixture.simulation.send_message(derive_test_key("api"), Envelope::new(get_gateway(CLIENT), &request));
+    fixture.get_balances(CLIENT);
+}
+
+#[test]
+fn resume_an_order_only_if_the_kill_switch_has_stayed_off_whatever_its_time_of_receipt() {
+    // Each case is the calls before the crash, those at the start, and the expected number of trades.
+    for (earlier_states, states, expected_count) in
+        [(&[][..], &[false][..], 1), (&[true], &[false], 0), (&[], &[true, false], 0)]
+    {
+        for is_disk_older in [false, true] {
+            let (mut fixture, member) = (Fixture::new_funded(1), parse_member(CLIENT));
+            let old_disk = fixture.simulation.copy_disk(get_gateway(CLIENT));
+            // The host's clock was ahead before the crash.
+            let received_unix_ms = Some(fixture.simulation.get_time_ms() + 60_000);
+            let order = NewOrder { received_unix_ms, ..receive_order(&fixture, "a") };
+            earlier_states.iter().for_each(|_| turn_kill_switch_on(&mut fixture));
+            fixture.simulation.crash_node(get_gateway(CLIENT));
+            if is_disk_older {
+                fixture.simulation.restore_disk(get_gateway(CLIENT), old_disk);
+            }
+            send_at_start(&mut fixture, states);
+
+            fixture.send_call(CLIENT, Call::ResumeOrder { member, order }).unwrap();
+            fixture.run_for(10_000);
+
+            assert_eq!(
+                fixture.count_trades(),
+                expected_count,
+                "{earlier_states:?} {states:?} {is_disk_older}"
+            );
+        }
+    }
+}
+
+#[test]
+fn continue_an_order_of_an_older_disk_only_if_the_kill_switch_has_stayed_off() {
+    for (later_states, states, expected_count) in
+        [(&[false][..], &[][..], 1), (&[true], &[false], 0), (&[true, false], &[], 0)]
+    {
+        let mut fixture = Fixture::new_funded(1);
+        toggle_kill_switch(&mut fixture);
+        let prices = std::mem::take(&mut fixture.prices);
+        fixture.set_venues_paused(true);
+        fixture.submit_order(&NewOrder { received_unix_ms: None, ..receive_order(&fixture, "a") }).unwrap();
+        let old_disk = fixture.simulation.copy_disk(get_gateway(CLIENT));
+        for &is_on in later_states {
+            fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on }).unwrap();
+        }
+        fixture.run_for(1_000);
+        fixture.simulation.restore_disk(get_gateway(CLIENT), old_disk);
+
+        send_at_start(&mut fixture, states);
+        fixture.prices = prices;
+        fixture.set_venues_paused(false);
+        fixture.run_for(20_000);
+
+        assert_eq!(fixture.count_trades(), expected_count, "{later_states:?} {states:?}");
+    }
+}
+
+#[test]
+fn trade_a_held_order_if_a_kill_switch_that_is_off_is_turned_off_on_an_empty_disk() {
+    let mut fixture = Fixture::new_funded(1);
+    toggle_kill_switch(&mut fixture);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+
+    assert_eq!(count_trades_of_held_order(fixture), 1);
 }

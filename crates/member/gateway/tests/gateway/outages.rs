@@ -134,13 +134,35 @@ fn archive_the_quotes_of_a_claim_that_settled_while_its_gateway_was_down() {
 
 #[test]
 fn archive_the_quotes_of_a_trade_whose_gateway_was_down_for_a_minute() {
-    check_quotes_after_long_outage(false);
+    check_quotes_after_long_outage(|fixture| fixture.run_for(60_000));
 }
 
 #[test]
-#[should_panic(expected = "the venue has dropped the quotes")]
 fn archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down() {
-    check_quotes_after_long_outage(true);
+    check_quotes_after_long_outage(|fixture| {
+        fixture.run_for(60_000);
+        restart_decision_nodes(fixture);
+    });
+}
+
+#[test]
+fn archive_the_quotes_of_a_trade_whose_venue_pruned_its_log_between_restarts() {
+    check_quotes_after_long_outage(|fixture| {
+        for _ in 0..3 {
+            fixture.run_for(100_000);
+            restart_decision_nodes(fixture);
+        }
+    });
+}
+
+#[test]
+fn archive_the_quotes_of_a_trade_whose_batch_expired_while_its_venue_and_gateway_were_down() {
+    check_quotes_after_long_outage(|fixture| {
+        list_decision_nodes(fixture).into_iter().for_each(|node| fixture.simulation.crash_node(node));
+        fixture.run_for(100_000);
+        restart_decision_nodes(fixture);
+        fixture.run_for(3_000);
+    });
 }
 
 #[test]
@@ -150,8 +172,7 @@ fn archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_fo
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
     fixture
         .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
-    let decision_nodes: Vec<_> =
-        fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect();
+    let decision_nodes = list_decision_nodes(&fixture);
     // A simulated partition closes no connection, so a restart stands in for the transport's timeout.
     fixture.simulation.crash_node(gateway);
     fixture.run_until(|fixture| fixture.count_trades() == 1);
@@ -242,7 +263,6 @@ fn submit_order_in_long_halt(is_wiped: bool) -> OrderState {
 }
 
 #[test]
-#[should_panic(expected = "on an empty disk the order ended as Failed { failure: QuoteTimeout")]
 fn trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt() {
     for (is_wiped, disk) in [(false, "intact"), (true, "empty")] {
         let state = submit_order_in_long_halt(is_wiped);
@@ -251,7 +271,18 @@ fn trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_
     }
 }
 
-fn check_quotes_after_long_outage(are_venues_restarted: bool) {
+fn list_decision_nodes(fixture: &Fixture) -> Vec<vireo_crypto::PublicKey> {
+    fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect()
+}
+
+fn restart_decision_nodes(fixture: &mut Fixture) {
+    for node in list_decision_nodes(fixture) {
+        fixture.simulation.prune_log(node);
+        fixture.simulation.restart_node(node);
+    }
+}
+
+fn check_quotes_after_long_outage(run_outage: impl FnOnce(&mut Fixture)) {
     let mut fixture = Fixture::new(4).with_auction_archive().fund_members();
     fixture.run_for(3_000);
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
@@ -260,12 +291,7 @@ fn check_quotes_after_long_outage(are_venues_restarted: bool) {
     fixture.simulation.crash_node(get_gateway(CLIENT));
     fixture.run_until(|fixture| fixture.count_trades() == 1);
 
-    fixture.run_for(60_000);
-    if are_venues_restarted {
-        for node in fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes) {
-            fixture.simulation.restart_node(node);
-        }
-    }
+    run_outage(&mut fixture);
     fixture.simulation.restart_node(get_gateway(CLIENT));
     fixture.run_for(3_000);
     fixture.simulation.crash_node(get_gateway(CLIENT));

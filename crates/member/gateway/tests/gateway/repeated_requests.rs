@@ -276,3 +276,61 @@ fn refuse_a_quote_that_is_sent_after_the_timeout_to_a_paused_gateway() {
 
     assert_eq!(reply, Ok(Reply::Quote(QuoteState::Late)), "the pause extends the quote timeout");
 }
+
+#[test]
+fn sign_no_quote_for_a_declined_short_attempt_on_an_empty_disk_that_starts_from_an_old_header() {
+    let (mut fixture, mut order) = create_order_between_blocks(2_500);
+    let request = &mut order.request;
+    request.terms.expiry_reduction_ms = 4_000;
+    let signed = &mut request.authorization;
+    (signed.body.expiry_ms, signed.body.terms_digest) =
+        (signed.body.expiry_ms - 4_000, request.terms.compute_digest());
+    let digest = signed.body.compute_digest(fixture.network.configuration.get_network_id());
+    signed.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+
+    check_request_stays_ended(&mut fixture, &order, true);
+}
+
+/// Submits an order `delay_ms` after the best dealer's gateway has restarted on an empty disk.
+fn check_best_quote_after_disk_loss(mut fixture: Fixture, delay_ms: u64, lifetime_ms: Option<u64>) {
+    fixture.simulation.wipe_node(get_gateway(DEALER));
+    fixture.simulation.restart_node(get_gateway(DEALER));
+    fixture.committee.set_halted(false);
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.run_for(delay_ms / 2);
+    fixture.start_call(DEALER, Call::PollEvents(poll));
+    fixture.run_for(delay_ms / 2);
+
+    fixture.submit_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) }).unwrap();
+
+    fixture.wait_for_settlement("a", DEALER);
+}
+
+fn create_replicated_fixture() -> Fixture {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.run_for(3_000);
+    fixture
+}
+
+#[test]
+fn keep_the_best_quote_for_a_short_lived_order_that_follows_a_disk_loss() {
+    check_best_quote_after_disk_loss(create_replicated_fixture(), 2_500, Some(3_000));
+}
+
+#[test]
+fn keep_the_best_quote_for_an_order_that_may_predate_a_disk_loss() {
+    check_best_quote_after_disk_loss(create_replicated_fixture(), 300, None);
+}
+
+/// The copies at the settlement nodes then name an expiry that every attempt of the recovery precedes.
+#[test]
+fn keep_the_best_quote_for_an_order_that_follows_a_disk_loss_at_the_end_of_a_halt() {
+    for delay_ms in [300, 3_500] {
+        let mut fixture = create_replicated_fixture();
+        fixture.committee.set_halted(true);
+        fixture.run_for(12_000);
+
+        check_best_quote_after_disk_loss(fixture, delay_ms, None);
+    }
+}

@@ -52,6 +52,10 @@ fn verify_disclosure(chain: &TestChain, disclosure: &Disclosure) -> Result<Discl
     disclosure.verify(&chain.network.configuration, &chain.network.market)
 }
 
+fn list_certified_flags(chain: &TestChain, disclosure: &Disclosure) -> Vec<bool> {
+    verify_disclosure(chain, disclosure).unwrap().quotes.iter().map(|quote| quote.is_certified).collect()
+}
+
 fn list_scores(trade: &DisclosedTrade) -> Vec<i128> {
     trade.quotes.iter().map(|quote| quote.score).collect()
 }
@@ -237,12 +241,23 @@ fn open_a_stored_decision_that_is_padded_with_the_winning_price() {
 }
 
 #[test]
-#[should_panic(expected = "invented quotes verify")]
-fn refuse_invented_ties_in_a_stored_decision_under_another_salt() {
+fn certify_no_invented_tie_in_a_stored_decision_under_another_salt() {
     let mut chain = TestChain::new(TestNetwork::default());
     let mut disclosure = disclose_stored_padding(&mut chain);
     invent_quotes(&mut disclosure).padding_salt = Secret::from_bytes([9; 32]);
-    assert!(verify_disclosure(&chain, &disclosure).is_err(), "invented quotes verify");
+    assert_eq!(list_certified_flags(&chain, &disclosure), [true, false, false]);
+}
+
+#[test]
+fn certify_real_ties() {
+    for (mode, dealer_count) in [(Mode::Proven, 3), (Mode::Optimistic, 4)] {
+        let mut chain = TestChain::new(TestNetwork::default());
+        let line = chain.network.create_line(BOND_ID, Side::Buy, "1000000", Some("100"));
+        let draft = chain.network.create_order_draft("A1", vec![line], dealer_count);
+        let auction = chain.network.create_auction(draft, &[&["99.5"], &["99.75"], &["99.5"]]);
+        let disclosure = disclose_auction(&mut chain, auction, mode);
+        assert_eq!(list_certified_flags(&chain, &disclosure), [true; 3]);
+    }
 }
 
 #[test]

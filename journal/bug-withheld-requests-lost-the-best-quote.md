@@ -1,0 +1,25 @@
+# A worse quote won for seconds after the best dealer's gateway had returned on a lost disk
+
+**Found by** the simulator, in 9 of 3,200 seeds: 50484, 50520, 50926, 51280, 51583, 52519, 52659, 53070 and 53163.
+
+**Symptom.** An order from over 3 s after that gateway's restart settled at a worse price, and the best dealer never saw its request.
+
+**Causes.** A gateway with an outdated log [withholds](bug-late-request-traded-after-restart.md) each request that an earlier process may have declined.
+
+1. It judged a request's age by its expiry. An attempt of 3 s expires when a full one from 4 s earlier does, so short attempts were withheld for up to 5 s longer. That explains seven seeds.
+2. It signed a timeout for each, which completes the auction, so a rival won. A halt delays the gateway's catch-up, and so the withholding, beyond its restart (seeds 51280 and 53070).
+
+**Fix.** A request states by how much its expiry is reduced, under the client's signature. The gateway compares and logs the expiry of a full attempt, and counts at most 6 s of reduction.
+The field takes the upper half of `market_sequence`, which was always 0, so stored requests keep their bytes and digests.
+
+A withheld request gets no response. The venue then treats the gateway as running but late, and the client's gateway repeats the auction. The gateway keeps no answer
+for the request, so it shows a copy that arrives after its recovery.
+
+**Rejected.** The venue knows when an attempt was signed, but a lying member could then get a declined request shown again. Showing the request under a new id needs no withholding,
+but a quote from before the restart could then trade under the wrong id.
+
+**Cost.** An order that meets the withholding takes the quote timeout plus 3 s longer for each repeat, usually one. It used to trade at once without that dealer. An order with under two quote timeouts
+plus 13 s left is not repeated, as for any late gateway.
+
+**Tests.** In `repeated_requests.rs`, the three that start with `keep_the_best_quote_for`. `sign_no_quote_for_a_declined_short_attempt_on_an_empty_disk_that_starts_from_an_old_header` checks
+that the logged bound uses the same expiry.
