@@ -85,6 +85,30 @@ fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
 }
 
 #[test]
+fn stop_a_gateway_that_cannot_save_a_publication() {
+    let (test, moved_name) = (start_sandbox(0), "moved-data");
+    let layout = test.network.get_layout();
+    let data_directory = layout.get_data_directory(CLIENT_GATEWAY);
+    // As on a full disk, the open logs still take writes, and no new file can be written.
+    fs::rename(&data_directory, test.get_path(moved_name)).unwrap();
+    fs::write(
+        test.get_path("prices.csv"),
+        format!("instrument_id,reference_price,collar_percent\n{BOND},100,1\n"),
+    )
+    .unwrap();
+    test.run_vireo("market publish-prices --prices prices.csv");
+    wait_until(|| test.network.check_processes().is_err());
+    let log = fs::read_to_string(layout.get_log_file(CLIENT_GATEWAY)).unwrap();
+    assert!(log.contains("cannot save the market"), "{log}");
+
+    fs::rename(test.get_path(moved_name), data_directory).unwrap();
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    test.network.restart_node(CLIENT_GATEWAY).unwrap();
+    test.runtime.block_on(test.network.wait_until_ready()).unwrap();
+    assert_eq!(buy_bond(&test, "outside", 1)["status"], "no_trade");
+}
+
+#[test]
 fn correct_a_listing_and_keep_the_terms_of_its_past_trades() {
     let test = start_sandbox(0);
     let write_listing = |row: &str| fs::write(test.get_path("listing.csv"), [HEADER, row].concat()).unwrap();

@@ -62,6 +62,11 @@ pub fn list_market_holders(configuration: &Configuration, market: &Market) -> BT
     holders.filter(|key| !configuration.settlement_nodes.contains(key)).collect()
 }
 
+/// A failed write ends the node, which would otherwise stay ready under an outdated market.
+fn save_market(store: &mut dyn MarketStore, market: &Market) {
+    store.save_market(market).unwrap_or_else(|error| panic!("cannot save the market: {error:#}"));
+}
+
 /// The time of a publication that is being prepared from this node's latest one, which no earlier time may then replace unnoticed.
 #[derive(Clone, Copy, PartialEq)]
 struct Reservation {
@@ -239,9 +244,7 @@ impl<C: MarketCore> MarketFollower<C> {
         if !is_final && !self.market.history.staged_updates.contains(&update) {
             let mut market = Market::clone(&self.market);
             market.stage_update(update);
-            if let Err(error) = self.store.save_market(&market) {
-                return tracing::error!("cannot save a staged market update: {error:#}");
-            }
+            save_market(&mut *self.store, &market);
             self.market = Arc::new(market);
         }
         outbox.send(
@@ -334,9 +337,7 @@ impl<C: MarketCore> MarketFollower<C> {
     }
 
     fn replace_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<C::Completion>) {
-        if let Err(error) = self.store.save_market(&market) {
-            return tracing::error!("cannot save a market update: {error:#}");
-        }
+        save_market(&mut *self.store, &market);
         tracing::info!(
             sequence = market.get_update_count(),
             published_unix_ms = market.get_published_unix_ms(),
