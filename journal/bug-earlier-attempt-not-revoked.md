@@ -19,9 +19,9 @@ An independent model review of that fix showed on real processes that an order a
 signed (`revoke_an_unanswered_attempt_whose_retry_cannot_start`).
 Another such review showed that a second coordinator's `Busy` counted as the venue's answer, although the paused leader still had the attempt. It no longer does if a member is silent, and the attempt
 has moved or was in a poll (`revoke_an_attempt_that_a_second_coordinator_has_refused_as_busy`). Counting every move or poll also held notes in auctions that are repeated for a late rival,
-and failed a test of those. A lying member, or one that is slow without being silent, can still trade such an attempt while its order's failure is provisional.
+and failed a test of those. [One rule for all attempts](bug-refused-attempt-not-revoked.md) has replaced that case.
 
-**Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it.
+**Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it. It was later built with a warning to their coordinators.
 Revoking at every provisional failure would be simpler, but a match that a slow venue then makes counts against the client.
 
 **Cost.** After a venue's outage, a failed order holds its notes for up to 7 s more, and one that was open at a restart for up to 10 s after it. A retry still takes other notes

@@ -37,8 +37,6 @@ struct OpenOrder {
     coordinator: Option<usize>,
     /// The member to which it was last sent.
     last_coordinator: Option<usize>,
-    /// Whether it has been sent to more than one coordinator.
-    has_moved: bool,
     /// When the order is overdue. `None` until it is first sent.
     due_ms: Option<u64>,
     poll_count: u32,
@@ -111,12 +109,6 @@ impl VenueLink {
         self.orders.get(order_digest).is_some_and(|open| open.due_ms.is_none())
     }
 
-    /// Returns whether a silent member may have the order, as an earlier coordinator or from a poll.
-    pub fn may_have_silent_recipient(&self, order_digest: &Digest) -> bool {
-        self.orders.get(order_digest).is_some_and(|open| open.has_moved || open.poll_count > 0)
-            && (0..VENUE_COMMITTEE_SIZE).any(|member| self.selector.is_silent(member))
-    }
-
     pub fn get_coordinator(&self, order_digest: &Digest) -> Option<usize> {
         self.orders.get(order_digest)?.coordinator
     }
@@ -142,7 +134,6 @@ impl VenueLink {
             order,
             coordinator: None,
             last_coordinator: None,
-            has_moved: false,
             due_ms: None,
             poll_count: 0,
             backup_deadline_ms: 0,
@@ -351,7 +342,6 @@ impl VenueLink {
             let open = self.orders.get_mut(&order_digest).expect("the order is open");
             open.coordinator = Some(member);
             let is_moved = open.last_coordinator.replace(member) != Some(member);
-            open.has_moved |= is_moved && open.due_ms.is_some();
             let due_ms = match open.due_ms {
                 None => outcome_ms + quote_timeout_ms,
                 Some(due_ms) if is_moved => due_ms.max(outcome_ms),

@@ -18,7 +18,7 @@ use crate::{
     failures::FailureLog,
     finished::FinishedIndex,
     ledger_clients::LedgerClients,
-    orders::{AttemptId, SignedAttempt},
+    orders::{AttemptId, RevocationId, SignedAttempt},
     payments::PaymentIndex,
     replicas::Replicas,
     replies::Replies,
@@ -73,8 +73,7 @@ pub(crate) enum Completed {
         account: AccountIndex,
         result: Result<VenuesFile, FileError>,
     },
-    /// For the order with this nullifier.
-    RevocationProved(Nullifier, Result<Payment, PaymentError>),
+    RevocationProved(RevocationId, Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
     ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),

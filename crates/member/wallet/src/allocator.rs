@@ -171,6 +171,24 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         true
     }
 
+    /// Adds `group` to the notes of `holder`, which must have no lease and no open request. Returns whether another
+    /// holder has it too.
+    pub(crate) fn extend_reservation(&mut self, holder: H, asset: AssetId, group: GroupId) -> bool {
+        let reservation = self.reservations.entry(holder).or_insert_with(|| {
+            self.next_ticket += 1;
+            Reservation::new(self.next_ticket - 1, Vec::new())
+        });
+        self.unleased_holders.insert(holder);
+        if reservation.parts.iter().any(|(_, inputs)| inputs.contains(&group)) {
+            return false;
+        }
+        reservation.parts.push((Need::new(asset, 0), vec![group]));
+        let notes = &mut self.pools.entry(asset).or_default().notes;
+        let is_contended = !notes.is_free(&group);
+        notes.hold(&[group], HELD_WEIGHT + if reservation.is_matched { SPENDING_WEIGHT } else { 0 });
+        is_contended
+    }
+
     pub fn is_waiting(&self, holder: H) -> bool {
         let reservation = self.reservations.get(&holder);
         reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))
@@ -225,7 +243,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         }
     }
 
-    /// Returns the holders without a lease that have one of the inputs of the quote `holder`.
+    /// Returns the holders without a lease that have one of the inputs of `holder`.
     pub fn list_overlapping_holders(&self, holder: H) -> Vec<H> {
         let Some(quote) = self.reservations.get(&holder).filter(|_| !self.unleased_holders.is_empty()) else {
             return Vec::new();

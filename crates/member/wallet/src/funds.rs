@@ -71,6 +71,15 @@ impl<H: Copy + Ord + Hash> Funds<H> {
         Some(funding)
     }
 
+    /// Reserves `groups` for `holder` as well, unless one of them is spent. Returns whether another holder has one.
+    pub fn extend_reservation(&mut self, holder: H, groups: &[GroupId]) -> bool {
+        let assets: Option<Vec<_>> =
+            groups.iter().map(|group| Some(self.find_group(group)?.get_asset())).collect();
+        (assets.into_iter().flatten().zip(groups)).fold(false, |is_contended, (asset, group)| {
+            self.allocator.extend_reservation(holder, asset, *group) || is_contended
+        })
+    }
+
     /// Returns whether the ledger has created all of `groups`, and has spent none.
     pub fn are_on_ledger(&self, groups: &[GroupId]) -> bool {
         groups.iter().all(|group| self.wallet.get_group(group).is_some())

@@ -1,6 +1,6 @@
 //! Collects the responses of auctions, and closes those that this member coordinates.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
@@ -25,11 +25,17 @@ use crate::{
     store::Store,
 };
 
+/// Past this count, the attempt that expires last is dropped.
+const MAX_NO_TRADE_ATTEMPTS: usize = 1 << 20;
+
 pub(crate) struct Auctioneer {
     book: Book,
     requests: DealerRequests,
     repeats: Repeats,
     funding: FundingChecks,
+    /// The expiry and the digest of each attempt for which this member has reported that no response can trade. Its
+    /// client no longer revokes it, and a dealer's gateway can respond differently to a second auction.
+    no_trade_attempts: BTreeSet<(u64, Digest)>,
     round_interval_ms: u64,
 }
 
@@ -41,6 +47,7 @@ impl Auctioneer {
             requests: DealerRequests::default(),
             repeats: Repeats::default(),
             funding: FundingChecks::new(retention_ms, rng),
+            no_trade_attempts: BTreeSet::new(),
             round_interval_ms: ROUND_INTERVAL_MS,
         }
     }
@@ -128,6 +135,17 @@ impl Auctioneer {
         verified: &VerifiedAuction,
         reason: Unmatched,
     ) -> bool {
+        if reason == Unmatched::NoTrade && verified.missing_note.is_none() {
+            let (attempts, ledger_time_ms) =
+                (&mut self.no_trade_attempts, context.disputes.get_ledger_time_ms());
+            attempts.insert((verified.auction.order.get_authorization().expiry_ms, verified.order_digest));
+            while attempts.first().is_some_and(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms) {
+                attempts.pop_first();
+            }
+            if attempts.len() > MAX_NO_TRADE_ATTEMPTS {
+                attempts.pop_last();
+            }
+        }
         self.book.merge_verified(context.now_ms, verified.order_digest, &verified.auction);
         let tracked = self.book.get_mut(&verified.order_digest).expect("the auction was just merged");
         tracked.no_match_reason = Some(reason);
@@ -297,6 +315,11 @@ impl Auctioneer {
         verified: &VerifiedAuction,
     ) -> Result<u64, RejectReason> {
         let VerifiedAuction { order_digest, auction, outcome, .. } = verified;
+        if outcome.is_ok()
+            && self.no_trade_attempts.contains(&(auction.order.get_authorization().expiry_ms, *order_digest))
+        {
+            return Err(RejectReason::Decided);
+        }
         let deadline_ms = if auction.is_complete() { 0 } else { self.review_omissions(context, verified)? };
         if self.repeats.requires_longer_wait(context, store, *order_digest, auction, outcome.is_ok()) {
             return Err(RejectReason::Invalid);

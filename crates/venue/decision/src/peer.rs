@@ -30,7 +30,8 @@ pub enum RejectReason {
     Early,
     /// The auction omits these valid responses, which the member received in time.
     Omitted(Vec<Response>),
-    /// The member holds a certificate or too many signed trades for the order, or has reported the winning quote as lost.
+    /// The member holds a certificate or too many signed trades for the order, or has reported the winning quote as lost,
+    /// or the attempt as without a trade.
     Decided,
     /// The auction fails verification, its order has expired or expires too late, or its missing note exists.
     Invalid,

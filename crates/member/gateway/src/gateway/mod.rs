@@ -303,9 +303,7 @@ impl GatewayCore {
             Completed::VenuesSaved { caller, account, result } => {
                 finish_saving(context, caller, account, result)
             }
-            Completed::RevocationProved(nullifier, Ok(payment)) => {
-                orders.submit_revocation(context, nullifier, payment)
-            }
+            Completed::RevocationProved(id, Ok(payment)) => orders.submit_revocation(context, id, payment),
             Completed::RevocationProved(_, Err(error)) => {
                 tracing::error!(%error, "an attempt cannot be revoked")
             }

@@ -66,8 +66,8 @@ struct Path {
     /// The winner whose quote each member has reported as expired, by member index.
     expired_winners: BTreeMap<usize, PublicKey>,
     outcome: Option<AttemptOutcome>,
-    /// Whether a coordinator has refused the attempt as busy, while another member may still start its auction.
-    is_open_elsewhere: bool,
+    /// Whether the path has ended before the attempt was sent.
+    is_unsent: bool,
 }
 
 pub(super) struct Attempt {
@@ -100,7 +100,7 @@ impl Attempt {
             is_invalid_at: Default::default(),
             expired_winners: BTreeMap::new(),
             outcome: None,
-            is_open_elsewhere: false,
+            is_unsent: false,
         };
         let paths = coordinators.into_iter().map(create_path).collect();
         Self {
@@ -136,6 +136,18 @@ impl Attempt {
         self.paths.iter().any(Path::is_unresponsive)
     }
 
+    /// Returns whether a venue can still trade the attempt. The signers of [`Unmatched::NoTrade`] sign no later trade,
+    /// unless a note was missing, so that result counts only if `were_inputs_on_ledger`.
+    pub fn can_trade(&self, were_inputs_on_ledger: bool) -> bool {
+        let is_closed = |path: &Path| match path.outcome {
+            Some(AttemptOutcome::Unmatched { no_match_reason: Unmatched::NoTrade, .. }) => {
+                were_inputs_on_ledger
+            }
+            _ => path.is_unsent,
+        };
+        !self.paths.iter().all(is_closed)
+    }
+
     /// Returns the venues that have not ended the attempt.
     pub fn list_unanswered_venues(&self) -> impl Iterator<Item = VenueId> {
         let is_unanswered = |path: &&Path| path.outcome.is_none() || path.is_unresponsive();
@@ -163,8 +175,6 @@ impl Attempt {
             OrderRefusal::Busy { retry_after_ms } if is_from_coordinator => {
                 let delay_ms = MAX_BUSY_DELAY_MS.min((*retry_after_ms).into());
                 context.venues.record_busy(sender.venue, context.now_ms + delay_ms);
-                path.is_open_elsewhere =
-                    context.venues.get_link(sender.venue).may_have_silent_recipient(&self.digest);
                 path.set_outcome(context, &self.digest, AttemptOutcome::Busy(sender));
             }
             OrderRefusal::Busy { .. } | OrderRefusal::Closed => {}
@@ -278,6 +288,7 @@ impl Attempt {
         for path in self.paths.iter_mut().filter(|path| is_unmatched && path.outcome.is_none()) {
             let (venue, link) = (path.venue, context.venues.get_link(path.venue));
             if link.is_unsent(&self.digest) {
+                path.is_unsent = true;
                 let leader = DecisionNode { venue, index: link.get_leader() };
                 context.venues.record_busy(venue, now_ms + CREDIT_TIMEOUT_MS);
                 path.set_outcome(context, &self.digest, AttemptOutcome::Busy(leader));
@@ -293,7 +304,7 @@ impl Attempt {
 
 impl Path {
     fn is_unresponsive(&self) -> bool {
-        self.is_open_elsewhere || matches!(self.outcome, Some(AttemptOutcome::Unresponsive))
+        matches!(self.outcome, Some(AttemptOutcome::Unresponsive))
     }
 
     fn set_outcome(&mut self, context: &mut Context, order_digest: &Digest, outcome: AttemptOutcome) {

@@ -25,7 +25,7 @@ impl Orders {
         let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
         else {
             if failure == Failure::Cancelled {
-                self.revoke_restored_attempt(context, nullifier);
+                self.schedule_revocation(context, nullifier, failure);
             }
             return;
         };
@@ -36,8 +36,7 @@ impl Orders {
         context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
         let has_unanswered_attempt = self.retain_unanswered_inputs(context, nullifier);
         let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
-            && (self.schedule_revocation(context, nullifier)
-                || self.revoke_restored_attempt(context, nullifier));
+            && self.schedule_revocation(context, nullifier, failure);
         if !is_revoked && !has_unanswered_attempt {
             self.release_inputs(context, nullifier);
         }

@@ -32,7 +32,7 @@ use lifetime::{AttemptBounds, WallClock};
 pub(crate) use recovery::AttemptInputs;
 use recovery::RestoredInputs;
 use retry::RetryHistory;
-pub(crate) use revocation::MATCH_GRACE_MS;
+pub(crate) use revocation::{MATCH_GRACE_MS, RevocationId};
 pub(crate) use signing::{AttemptId, SignedAttempt, WALL_TIME_MARGIN_MS};
 use signing::{Signing, UnsignedAttempt};
 use terms::validate_hosted_order;
@@ -146,7 +146,7 @@ pub(crate) struct Orders {
     expiries: BTreeSet<(u64, Nullifier)>,
     /// The [`AttemptBounds::stop_ms`] of each order.
     stop_times: BTreeSet<(u64, Nullifier)>,
-    /// Local times at which the last attempt of a stopped order is revoked.
+    /// Local times at which the live attempts of a stopped order are revoked.
     revocations: BTreeSet<(u64, Nullifier)>,
     /// By the attempt's digest.
     announced_revocations: BTreeMap<Digest, revocation::AnnouncedRevocation>,
@@ -430,7 +430,8 @@ impl Orders {
             self.expiries.first().filter(|(expiry_ms, _)| *expiry_ms <= ledger_time_ms)
         {
             self.expiries.pop_first();
-            let Some(order) = self.orders.get(&nullifier) else { continue };
+            let Some(order) = self.orders.get_mut(&nullifier) else { continue };
+            order.history.live_attempts.remove_expired_attempts(ledger_time_ms);
             match &order.phase {
                 Phase::Attempting(attempt)
                     if attempt.order.get_authorization().expiry_ms <= ledger_time_ms =>
@@ -453,7 +454,7 @@ impl Orders {
                 }
                 Phase::Failed
                     if order.history.unanswered_expiry_ms <= ledger_time_ms
-                        && self.restored_inputs.holders.contains(&nullifier) =>
+                        && !order.history.live_attempts.is_revoked() =>
                 {
                     self.release_inputs(context, nullifier)
                 }
@@ -536,7 +537,6 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else { return };
         context.accounts.update_allocator(order.account).release(Holder::Order(nullifier));
         self.restored_inputs.holders.remove(&nullifier);
-        self.restored_inputs.revoked_orders.remove(&nullifier);
         self.replace_phase(nullifier, phase);
     }
 
@@ -551,6 +551,7 @@ impl Orders {
                 self.admission.remove_note_waiter(requested_ms, order.account, nullifier)
             }
             Phase::Attempting(attempt) => {
+                order.history.record_live_attempt(&attempt, &order.inputs);
                 self.attempts.remove(&attempt.digest);
                 if let Some((matched_ms, node)) = attempt.matched {
                     self.admission.remove_match(matched_ms, node.venue);

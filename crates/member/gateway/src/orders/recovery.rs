@@ -2,8 +2,8 @@
 //!
 //! If another order took them, the ledger would refuse one of the two, and its dealer would count that against the client.
 //!
-//! An order also keeps the notes of an attempt that a venue has left unanswered. Its later attempts spend the same notes,
-//! so one payment revokes all of them. A restart revokes the notes of every failed order that has not released them.
+//! An order also keeps the notes of an attempt that a venue has left unanswered, and its later attempts spend the same notes.
+//! The log does not show which attempts a venue has closed, so a restart treats all as live, and revokes those of failed orders.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -11,9 +11,9 @@ use vireo_protocol::{Nullifier, list_input_assets};
 use vireo_wallet::{GroupId, Need};
 
 use super::{Orders, Phase, lifetime::RESTART_MARGIN_MS};
-use crate::{accounts::Holder, context::Context, storage::LogRecord};
+use crate::{accounts::Holder, api::Failure, context::Context, storage::LogRecord};
 
-/// An order's nullifier, and the notes of one of its attempts. The list is empty once a failed order has released them.
+/// An order's nullifier, and the notes of one of its attempts. An empty list means that no earlier attempt is live.
 pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
 
 #[derive(Default)]
@@ -22,8 +22,6 @@ pub(super) struct RestoredInputs {
     attempts: Vec<AttemptInputs>,
     /// The orders that hold such notes for their next attempt, or for a revocation.
     pub holders: HashSet<Nullifier>,
-    /// The failed orders whose revocation has been scheduled. They are no longer `holders`.
-    pub revoked_orders: HashSet<Nullifier>,
 }
 
 impl Orders {
@@ -42,47 +40,58 @@ impl Orders {
     }
 
     pub fn list_attempt_inputs(&self) -> Vec<AttemptInputs> {
-        let RestoredInputs { attempts, holders, revoked_orders } = &self.restored_inputs;
+        let RestoredInputs { attempts, holders } = &self.restored_inputs;
+        let live_attempts = self.orders.iter().flat_map(|(nullifier, order)| {
+            order.history.live_attempts.list_inputs().map(|inputs| (*nullifier, inputs.to_vec()))
+        });
         let holding_orders = self.orders.iter().filter(|(nullifier, order)| {
-            matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_))
-                || holders.contains(nullifier)
-                || revoked_orders.contains(nullifier)
+            matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_)) || holders.contains(nullifier)
         });
         (attempts.iter().filter(|(nullifier, _)| self.orders.contains_key(nullifier)).cloned())
+            .chain(live_attempts)
             .chain(holding_orders.map(|(nullifier, order)| (*nullifier, order.inputs.clone())))
             .collect()
     }
 
     /// The wallets must be complete. A note that several attempts name goes to the latest one.
     pub(super) fn reserve_restored_inputs(&mut self, context: &mut Context) {
-        let (ledger_time_ms, mut visited_orders) = (context.estimate_ledger_time_ms(), BTreeSet::new());
+        let ledger_time_ms = context.estimate_ledger_time_ms();
+        let (mut visited_orders, mut released_orders) = (BTreeSet::new(), BTreeSet::new());
         for (nullifier, inputs) in std::mem::take(&mut self.restored_inputs.attempts).into_iter().rev() {
-            let is_latest = visited_orders.insert(nullifier) && !inputs.is_empty();
-            let Some(order) = self.orders.get_mut(&nullifier).filter(|_| is_latest) else { continue };
-            // The log does not show whether a venue has answered the attempt, or when it expires.
+            released_orders.extend(inputs.is_empty().then_some(nullifier));
+            let order = self.orders.get_mut(&nullifier).filter(|_| !released_orders.contains(&nullifier));
+            let Some(order) = order else { continue };
+            // The log does not show when the attempt expires.
             let expiry_ms = (order.stored.lifetime.lease_end_ms)
                 .min(ledger_time_ms + RESTART_MARGIN_MS + context.get_attempt_lifetime_ms());
-            // The ledger may have yet to execute the split that creates the notes.
-            let are_missing = !context.accounts[order.account].get_funds().are_on_ledger(&inputs);
-            let has_failed = order.stored.failure.is_some();
-            order.inputs = inputs;
-            if expiry_ms <= ledger_time_ms || !(are_missing || self.reserve_inputs(context, nullifier)) {
+            if expiry_ms <= ledger_time_ms {
                 continue;
             }
-            self.restored_inputs.holders.insert(nullifier);
-            if has_failed {
-                self.revoke_restored_attempt(context, nullifier);
-            } else {
+            order.history.live_attempts.add_inputs(&inputs, expiry_ms);
+            self.expiries.insert((expiry_ms, nullifier));
+            if !visited_orders.insert(nullifier) {
+                continue;
+            }
+            // The ledger may have yet to execute the split that creates the notes.
+            let are_missing = !context.accounts[order.account].get_funds().are_on_ledger(&inputs);
+            order.inputs = inputs;
+            if are_missing || self.reserve_inputs(context, nullifier) {
+                self.restored_inputs.holders.insert(nullifier);
                 self.orders
                     .entry(nullifier)
                     .and_modify(|order| order.history.unanswered_expiry_ms = expiry_ms);
-                self.expiries.insert((expiry_ms, nullifier));
+            }
+        }
+        // The log does not show the cancellation of an order that had already failed.
+        for nullifier in visited_orders {
+            if self.orders[&nullifier].stored.failure.is_some() {
+                self.schedule_revocation(context, nullifier, Failure::Cancelled);
             }
         }
     }
 
     /// Reserves the notes of the order's latest attempt, if they are free. Returns whether it has.
-    pub(super) fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
+    fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
         let order = &self.orders[&nullifier];
         let funds = context.accounts.update_funds(order.account);
         let Some(funding) = funds.create_funding(&order.inputs) else { return false };
@@ -90,11 +99,14 @@ impl Orders {
         funds.allocator.restore_reservation(Holder::Order(nullifier), &Vec::from_iter(needs), &order.inputs)
     }
 
-    /// Ends the reservation of a failed order that has no attempt to revoke, also for a later restart.
+    /// Ends the reservation of a failed order that is not revoked, and logs it if no attempt is live.
     pub(super) fn release_inputs(&mut self, context: &mut Context, nullifier: Nullifier) {
         self.set_phase(context, nullifier, Phase::Failed);
         // Until the gateway has caught up, the order has no `inputs`, and those in the log remain.
-        if !self.orders[&nullifier].inputs.is_empty() {
+        let order = self.orders.get_mut(&nullifier).expect("the order is open");
+        if order.history.live_attempts.list_inputs().next().is_none()
+            && !std::mem::take(&mut order.inputs).is_empty()
+        {
             context.log.append_change(LogRecord::InputsGranted((nullifier, Vec::new())));
         }
     }
@@ -119,15 +131,5 @@ impl Orders {
         });
         holders.extend(is_holder.then_some(nullifier));
         is_holder
-    }
-
-    /// Returns whether the order holds the notes of an earlier attempt, which is then revoked.
-    pub(super) fn revoke_restored_attempt(&mut self, context: &Context, nullifier: Nullifier) -> bool {
-        let is_live = self.restored_inputs.holders.contains(&nullifier)
-            && self.orders[&nullifier].stored.lifetime.lease_end_ms > context.estimate_ledger_time_ms();
-        if is_live {
-            self.queue_revocation(context.now_ms, nullifier);
-        }
-        is_live
     }
 }

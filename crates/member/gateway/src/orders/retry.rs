@@ -7,6 +7,7 @@ use vireo_protocol::{DateBound, Nullifier, Refusal, TradeReference, VenueId, rpc
 use super::{
     OpenOrder, Orders, Phase,
     attempt::{Attempt, AttemptOutcome},
+    revocation::LiveAttempts,
     terms::list_open_dealers,
     time_budget::{MIN_SPOILED_ATTEMPTS, compute_time_budget_ms},
 };
@@ -44,7 +45,7 @@ pub(super) struct ExpiredMatch {
     pub venues: Vec<VenueId>,
 }
 
-/// What an order's earlier attempts have shown. A restart forgets it, which only costs attempts.
+/// What an order's earlier attempts have shown. A restart keeps only `live_attempts`, which only costs attempts.
 #[derive(Default)]
 pub(super) struct RetryHistory {
     /// Whether the latest attempt lacked funds. That alone decides between [`Failure::Unfunded`] and the others.
@@ -53,6 +54,7 @@ pub(super) struct RetryHistory {
     pub has_expected_inputs: bool,
     /// The ledger time until which an attempt that a venue has left unanswered can trade.
     pub unanswered_expiry_ms: u64,
+    pub live_attempts: LiveAttempts,
     /// The date bound of the latest attempt with a no-match result.
     pub date_bound: Option<DateBound>,
     /// The dealer whose notes the ledger has refused last, and the number of the attempt that repeats its quote.
@@ -356,7 +358,7 @@ impl Orders {
                 let delay_ms = context.venues.get_idle_time_ms().saturating_sub(context.now_ms);
                 return self.schedule_retry(context, nullifier, delay_ms);
             }
-            // No other attempt could start, and this one can be revoked only while it holds its notes.
+            // No other attempt could start, and no other order should take the notes of this one.
             AttemptOutcome::Unresponsive | AttemptOutcome::QuoteExpired(_)
                 if self.admission.is_stalled(context.now_ms) =>
             {

@@ -1,9 +1,12 @@
-//! Revokes the attempt of a stopped order by paying its notes to their own account.
+//! Revokes the live attempts of a stopped order by paying the notes of each to their own account.
+//!
+//! An attempt is live from its first send until it expires, unless all its venues have closed it as without a trade.
+//! A refusal or a timeout proves nothing, since a member that has received the attempt can start its auction later.
 //!
 //! A halt stops ledger time, so an attempt that was signed just before or during it is still valid afterwards. The
 //! ledger executes a block's payments before its instructions, and then refuses the attempt for its spent notes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use rand::RngExt;
 use vireo_crypto::Digest;
@@ -14,10 +17,12 @@ use vireo_protocol::{
 };
 use vireo_prover::{PaymentDraft, PayoutDraft, create_payment};
 use vireo_runtime::Priority;
+use vireo_wallet::GroupId;
 
-use super::{Orders, Phase};
+use super::{Orders, Phase, attempt::Attempt, retry::RetryHistory};
 use crate::{
     accounts::{AccountIndex, Holder},
+    api::Failure,
     context::{Completed, Completion, Context},
     venues::DecisionNode,
 };
@@ -30,7 +35,73 @@ const MAX_REPLY_WAIT_MS: u64 = 200;
 /// A running ledger would execute no payment before an attempt that expires within this time.
 const MIN_REMAINING_MS: u64 = 500;
 
-/// A revocation whose auction may have matched, with the notice still on its way.
+/// An order's nullifier, and an index into its [`LiveAttempts`].
+pub(crate) type RevocationId = (Nullifier, usize);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RevocationStage {
+    Unrequested,
+    Due,
+    /// The notes were not on the ledger, which can execute the split that creates them after the revocation.
+    AwaitingNotes,
+    Submitted,
+}
+
+struct LiveAttempt {
+    inputs: Vec<GroupId>,
+    /// On ledger time.
+    expiry_ms: u64,
+    stage: RevocationStage,
+}
+
+/// The live attempts of one order that have ended at the gateway, one for each list of notes.
+#[derive(Default)]
+pub(super) struct LiveAttempts {
+    attempts: Vec<LiveAttempt>,
+    /// The other orders that have since reserved one of the revoked notes.
+    overlapping_orders: Vec<Nullifier>,
+    /// The local time before which no revocation may spend the notes of the order's latest attempt.
+    min_revocation_ms: u64,
+}
+
+impl RetryHistory {
+    /// Adds the order's current attempt, which spends `inputs`, to `live_attempts` if it can trade.
+    pub fn record_live_attempt(&mut self, attempt: &Attempt, inputs: &[GroupId]) {
+        if attempt.can_trade(!self.has_expected_inputs) {
+            self.live_attempts.add_inputs(inputs, attempt.order.get_authorization().expiry_ms);
+        }
+    }
+}
+
+impl LiveAttempts {
+    pub fn add_inputs(&mut self, inputs: &[GroupId], expiry_ms: u64) {
+        match self.attempts.iter_mut().find(|live| live.inputs == inputs) {
+            Some(live) => live.expiry_ms = live.expiry_ms.max(expiry_ms),
+            None => self.attempts.push(LiveAttempt {
+                inputs: inputs.to_vec(),
+                expiry_ms,
+                stage: RevocationStage::Unrequested,
+            }),
+        }
+    }
+
+    pub fn list_inputs(&self) -> impl Iterator<Item = &[GroupId]> {
+        self.attempts.iter().map(|live| &live.inputs[..])
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.attempts.iter().any(|live| live.stage != RevocationStage::Unrequested)
+    }
+
+    /// Has no effect once a [`RevocationId`] may refer to one.
+    pub fn remove_expired_attempts(&mut self, ledger_time_ms: u64) {
+        if !self.is_revoked() {
+            self.attempts.retain(|live| live.expiry_ms > ledger_time_ms);
+        }
+    }
+}
+
+/// An attempt whose notes are about to be revoked, and whose auction may have matched with the notice still on its way.
 pub(super) struct AnnouncedRevocation {
     nullifier: Nullifier,
     due_ms: u64,
@@ -41,24 +112,73 @@ pub(super) struct AnnouncedRevocation {
 #[derive(Default)]
 pub(super) struct RevocationRetries {
     /// By the digest of each submission that a quorum has yet to store.
-    unstored_orders: BTreeMap<Digest, Nullifier>,
-    /// Their notes were not on the ledger, which can execute the split that creates them after the revocation.
+    unstored_revocations: BTreeMap<Digest, RevocationId>,
+    /// Those with an attempt in [`RevocationStage::AwaitingNotes`].
     waiting_orders: BTreeSet<Nullifier>,
     /// Whether a payment of a hosted account has been applied since `waiting_orders` was last checked.
     has_new_payment: bool,
 }
 
 impl Orders {
-    /// Returns whether the order has an attempt to revoke. Its notes must then stay reserved.
-    pub(super) fn schedule_revocation(&mut self, context: &mut Context, nullifier: Nullifier) -> bool {
-        let Phase::Attempting(attempt) = &self.orders[&nullifier].phase else { return false };
-        let is_live = self.admission.is_stalled(context.now_ms)
-            || attempt.order.get_authorization().expiry_ms
-                > context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
-        if !is_live {
-            return false;
+    /// Revokes the live attempts of an order that `cause` has stopped. Returns whether it has any such attempt, whose
+    /// notes then stay reserved.
+    ///
+    /// No attempt outlasts its order on a running ledger. So an expiry revokes only the notes that the order still holds,
+    /// and does not fail other orders' attempts during an overload.
+    pub(super) fn schedule_revocation(
+        &mut self,
+        context: &mut Context,
+        nullifier: Nullifier,
+        cause: Failure,
+    ) -> bool {
+        let Some(order) = self.orders.get_mut(&nullifier) else { return false };
+        let is_holder = self.restored_inputs.holders.contains(&nullifier)
+            || matches!(order.phase, Phase::Signing(_) | Phase::Attempting(_) | Phase::Unmatched(..));
+        if let Phase::Attempting(attempt) = &order.phase {
+            order.history.record_live_attempt(attempt, &order.inputs);
         }
+        let (holder, live_attempts) = (Holder::Order(nullifier), &mut order.history.live_attempts);
+        let revokes_all = cause == Failure::Cancelled || self.admission.is_stalled(context.now_ms);
+        let min_expiry_ms = context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
+        let (was_revoked, mut has_new_revocation) = (live_attempts.is_revoked(), false);
+        for live in &mut live_attempts.attempts {
+            if live.stage == RevocationStage::Unrequested
+                && (revokes_all
+                    || (is_holder && live.inputs == order.inputs && live.expiry_ms > min_expiry_ms))
+            {
+                (live.stage, has_new_revocation) = (RevocationStage::Due, true);
+            }
+        }
+        if !has_new_revocation {
+            return was_revoked;
+        }
+        let funds = context.accounts.update_funds(order.account);
+        if !was_revoked && !matches!(order.phase, Phase::Attempting(_)) {
+            funds.allocator.release(holder);
+        }
+        let mut is_contended = false;
+        for live in live_attempts.attempts.iter().filter(|live| live.stage == RevocationStage::Due) {
+            is_contended |= funds.extend_reservation(holder, &live.inputs);
+        }
+        if is_contended {
+            let find_order = |holder| if let Holder::Order(other) = holder { Some(other) } else { None };
+            let holders = funds.allocator.list_overlapping_holders(holder).into_iter();
+            live_attempts.overlapping_orders =
+                holders.filter_map(find_order).filter(|other| *other != nullifier).collect();
+        }
+        for affected_order in live_attempts.overlapping_orders.clone().into_iter().chain([nullifier]) {
+            self.announce_revocation(context, affected_order);
+        }
+        self.restored_inputs.holders.remove(&nullifier);
+        self.revocations.insert((context.now_ms, nullifier));
+        true
+    }
+
+    /// Sets the time before which a revocation could fail a match of the order's current attempt.
+    fn announce_revocation(&mut self, context: &mut Context, nullifier: Nullifier) {
         let coordinators = self.announce_spent_notes(context, &nullifier);
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        let Phase::Attempting(attempt) = &order.phase else { return };
         let mut due_ms =
             attempt.matched.map_or(context.now_ms, |(matched_ms, _)| matched_ms + MATCH_GRACE_MS);
         if !coordinators.is_empty() {
@@ -66,26 +186,25 @@ impl Orders {
             self.announced_revocations
                 .insert(attempt.digest, AnnouncedRevocation { nullifier, due_ms, coordinators });
         }
-        self.queue_revocation(due_ms, nullifier);
-        true
+        let live_attempts = &mut order.history.live_attempts;
+        live_attempts.min_revocation_ms = live_attempts.min_revocation_ms.max(due_ms);
     }
 
-    pub(super) fn queue_revocation(&mut self, due_ms: u64, nullifier: Nullifier) {
-        self.restored_inputs.holders.remove(&nullifier);
-        self.restored_inputs.revoked_orders.insert(nullifier);
-        self.revocations.insert((due_ms, nullifier));
-    }
-
-    pub fn submit_revocation(&mut self, context: &mut Context, nullifier: Nullifier, payment: Payment) {
+    pub fn submit_revocation(&mut self, context: &mut Context, id: RevocationId, payment: Payment) {
         let digest = context.submit(&Submission::Payment(payment));
-        self.revocation_retries.unstored_orders.insert(digest, nullifier);
+        self.revocation_retries.unstored_revocations.insert(digest, id);
     }
 
     /// Repeats a revocation that no quorum has stored, since an attempt can outlast any halt.
     pub fn handle_submission(&mut self, now_ms: u64, digest: &Digest, outcome: &SubmissionOutcome) {
-        let nullifier = self.revocation_retries.unstored_orders.remove(digest);
-        let nullifier = nullifier.filter(|_| *outcome == SubmissionOutcome::TimedOut);
-        self.revocations.extend(nullifier.map(|nullifier| (now_ms, nullifier)));
+        if let Some((nullifier, index)) = self.revocation_retries.unstored_revocations.remove(digest)
+            && *outcome == SubmissionOutcome::TimedOut
+            && let Some(order) = self.orders.get_mut(&nullifier)
+            && let Some(live) = order.history.live_attempts.attempts.get_mut(index)
+        {
+            live.stage = RevocationStage::Due;
+            self.revocations.insert((now_ms, nullifier));
+        }
     }
 
     pub fn handle_own_payment(&mut self) {
@@ -94,11 +213,11 @@ impl Orders {
 
     /// Gives the attempt `digest` the time of a match, since its coordinator has closed the auction.
     pub(super) fn defer_revocation(&mut self, now_ms: u64, sender: DecisionNode, digest: &Digest) {
-        if let Some(announced) = self.announced_revocations.get(digest)
-            && announced.coordinators.contains(&sender)
-            && self.revocations.remove(&(announced.due_ms, announced.nullifier))
+        if let Entry::Occupied(announced) = self.announced_revocations.entry(*digest)
+            && announced.get().coordinators.contains(&sender)
+            && let Some(order) = self.orders.get_mut(&announced.remove().nullifier)
         {
-            self.revocations.insert((now_ms + MATCH_GRACE_MS, announced.nullifier));
+            order.history.live_attempts.min_revocation_ms = now_ms + MATCH_GRACE_MS;
         }
     }
 
@@ -139,12 +258,17 @@ impl Orders {
     /// Repeats each revocation whose notes the ledger has created since.
     fn resume_revocations(&mut self, context: &mut Context) {
         for nullifier in std::mem::take(&mut self.revocation_retries.waiting_orders) {
-            let Some(order) = self.orders.get(&nullifier) else { continue };
-            if context.accounts[order.account].get_funds().are_on_ledger(&order.inputs) {
-                self.reserve_inputs(context, nullifier);
-                self.revocations.insert((context.now_ms, nullifier));
-            } else {
-                self.revocation_retries.waiting_orders.insert(nullifier);
+            let Some(order) = self.orders.get_mut(&nullifier) else { continue };
+            let attempts = order.history.live_attempts.attempts.iter_mut();
+            for live in attempts.filter(|live| live.stage == RevocationStage::AwaitingNotes) {
+                if context.accounts[order.account].get_funds().are_on_ledger(&live.inputs) {
+                    let funds = context.accounts.update_funds(order.account);
+                    funds.extend_reservation(Holder::Order(nullifier), &live.inputs);
+                    live.stage = RevocationStage::Due;
+                    self.revocations.insert((context.now_ms, nullifier));
+                } else {
+                    self.revocation_retries.waiting_orders.insert(nullifier);
+                }
             }
         }
     }
@@ -159,26 +283,47 @@ impl Orders {
         {
             self.revocations.pop_first();
             let Some(order) = self.orders.get(&nullifier) else { continue };
-            let account = &context.accounts[order.account];
-            if !account.get_funds().are_on_ledger(&order.inputs) {
-                self.revocation_retries.waiting_orders.insert(nullifier);
+            let live_attempts = &order.history.live_attempts;
+            let due_ms = (live_attempts.overlapping_orders.iter().filter_map(|other| self.orders.get(other)))
+                .map(|other| other.history.live_attempts.min_revocation_ms)
+                .fold(live_attempts.min_revocation_ms, u64::max);
+            if due_ms > context.now_ms {
+                self.revocations.insert((due_ms, nullifier));
+            } else {
+                (0..live_attempts.attempts.len())
+                    .for_each(|index| self.prove_revocation(context, (nullifier, index)));
             }
-            let Some(funding) = account.get_funds().create_funding(&order.inputs) else { continue };
-            let totals = funding.get_totals().iter().map(|total| total.get_amount().unwrap_or(0));
-            let amounts = list_input_assets(funding.get_inputs()).into_iter().zip(totals).collect();
-            let draft = PaymentDraft {
-                kind: PaymentKind::Transfer,
-                payment_tag: Digest(context.rng.random()),
-                funding,
-                payouts: vec![PayoutDraft { payee: account.keys.address, amounts }],
-                expiry_ms: order.stored.lifetime.lease_end_ms,
-            };
-            let (keys, configuration, mut rng) =
-                (account.keys.clone(), context.configuration.clone(), context.fork_rng());
-            context.effects.spawn_job(Priority::Urgent, move || {
-                let result = create_payment(&keys, &configuration, draft, &mut rng);
-                Completion(Completed::RevocationProved(nullifier, result))
-            });
         }
+    }
+
+    /// Starts the revocation `id` if it is due.
+    fn prove_revocation(&mut self, context: &mut Context, id @ (nullifier, index): RevocationId) {
+        let order = self.orders.get_mut(&nullifier).expect("the order is open");
+        let (account, live) =
+            (&context.accounts[order.account], &mut order.history.live_attempts.attempts[index]);
+        if live.stage != RevocationStage::Due {
+            return;
+        }
+        live.stage = RevocationStage::Submitted;
+        if !account.get_funds().are_on_ledger(&live.inputs) {
+            live.stage = RevocationStage::AwaitingNotes;
+            self.revocation_retries.waiting_orders.insert(nullifier);
+        }
+        let Some(funding) = account.get_funds().create_funding(&live.inputs) else { return };
+        let totals = funding.get_totals().iter().map(|total| total.get_amount().unwrap_or(0));
+        let amounts = list_input_assets(funding.get_inputs()).into_iter().zip(totals).collect();
+        let draft = PaymentDraft {
+            kind: PaymentKind::Transfer,
+            payment_tag: Digest(context.rng.random()),
+            funding,
+            payouts: vec![PayoutDraft { payee: account.keys.address, amounts }],
+            expiry_ms: order.stored.lifetime.lease_end_ms,
+        };
+        let (keys, configuration, mut rng) =
+            (account.keys.clone(), context.configuration.clone(), context.fork_rng());
+        context.effects.spawn_job(Priority::Urgent, move || {
+            let result = create_payment(&keys, &configuration, draft, &mut rng);
+            Completion(Completed::RevocationProved(id, result))
+        });
     }
 }

@@ -13,6 +13,7 @@ mod fixture;
 mod held_orders;
 mod hosted_members;
 mod late_quotes;
+mod live_attempts;
 mod lost_disks;
 mod migration;
 mod missing_notes;

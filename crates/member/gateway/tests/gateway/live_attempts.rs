@@ -1,0 +1,249 @@
+//! A venue member refuses an attempt, keeps it, and starts its auction after the order's cancellation.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, sync::Arc};
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_gateway::api::*;
+use vireo_market::{
+    Order, Unmatched,
+    messages::{OrderRefusal, ToMember, ToVenue},
+};
+use vireo_protocol::wire::Envelope;
+use vireo_prover::testing::BOND_ID;
+
+use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*, venue_lists::set_venues};
+
+/// An attempt, and the venue member to which it was sent.
+type KeptAttempt = (PublicKey, Arc<Order>);
+
+const BUSY: OrderRefusal = OrderRefusal::Busy { retry_after_ms: 100 };
+
+/// Lets the venues acknowledge their rounds without starting an auction, and collects the attempts.
+fn keep_attempts(fixture: &mut Fixture) -> Rc<RefCell<Vec<KeptAttempt>>> {
+    let attempts = Rc::new(RefCell::new(Vec::new()));
+    let kept_attempts = attempts.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        let Ok(mut message) = envelope.decode::<ToVenue>() else { return true };
+        if let ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. } = &mut message {
+            kept_attempts.borrow_mut().extend(orders.drain(..).map(|order| (envelope.peer, order)));
+            *envelope = Envelope::new(envelope.peer, &message);
+        }
+        true
+    });
+    attempts
+}
+
+fn compute_digest(fixture: &Fixture, order: &Order) -> Digest {
+    order.get_authorization().compute_digest(fixture.network.configuration.get_network_id())
+}
+
+fn refuse_attempt(fixture: &mut Fixture, attempt: &KeptAttempt, refusal: OrderRefusal) {
+    let message = ToMember::Refused { order_digest: compute_digest(fixture, &attempt.1), refusal };
+    send_from_quorum(fixture, &attempt.0, message);
+}
+
+/// Sends `message` from `member` and four other members of its venue.
+fn send_from_quorum(fixture: &mut Fixture, member: &PublicKey, message: ToMember) {
+    let mut venues = fixture.network.configuration.venues.iter().map(|venue| venue.decision_nodes);
+    let others =
+        venues.find(|nodes| nodes.contains(member)).unwrap().into_iter().filter(|node| node != member);
+    for sender in others.take(4).chain([*member]) {
+        fixture.simulation.send_message(sender, Envelope::new(get_gateway(CLIENT), &message));
+    }
+}
+
+fn start_kept_attempts(fixture: &mut Fixture, attempts: Vec<KeptAttempt>) {
+    fixture.simulation.set_message_filter(|_, _| true);
+    for (member, order) in attempts {
+        let round = ToVenue::Orders { round: 0, orders: vec![order] };
+        fixture.simulation.send_message(get_gateway(CLIENT), Envelope::new(member, &round));
+    }
+}
+
+fn set_max_price(fixture: &mut Fixture, price: &str) {
+    let bounds =
+        InstrumentLimits { max_price: fixture.get_bond().parse_price(price).ok(), ..Default::default() };
+    let limits =
+        DealerLimits { instruments: [(BOND_ID.parse().unwrap(), bounds)].into(), ..Default::default() };
+    fixture.start_call(CLIENT, Call::SetDealerLimits { member: parse_member(CLIENT), limits });
+}
+
+/// Cancels order "a" once its second attempt is at a venue, and returns whether the first then trades.
+fn trade_first_attempt(mut fixture: Fixture, attempts: Rc<RefCell<Vec<KeptAttempt>>>) -> bool {
+    let first = attempts.borrow()[0].clone();
+    fixture.run_until(|_| attempts.borrow().iter().any(|(_, order)| order.get_authorization().attempt > 0));
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(500);
+    start_kept_attempts(&mut fixture, vec![first]);
+
+    matches!(fixture.wait_for_state("a", OrderStatus::is_final), OrderState::Traded(_))
+}
+
+#[test]
+fn revoke_an_attempt_that_its_coordinator_has_refused_as_busy() {
+    let mut fixture = Fixture::new_funded(1);
+    let attempts = keep_attempts(&mut fixture);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    // A retry prefers these notes.
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
+    let first = attempts.borrow()[0].clone();
+
+    refuse_attempt(&mut fixture, &first, BUSY);
+
+    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+}
+
+#[test]
+fn revoke_an_unanswered_attempt_whose_repeat_needs_other_notes() {
+    let mut fixture = Fixture::new(2);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[10 * MILLION]);
+    fixture.deposit_notes(CLIENT, "USD", &[fixture.compute_cash(MILLION, "99.6"), 2 * MILLION]);
+    set_max_price(&mut fixture, "99.6");
+    fixture.run_for(100);
+    fixture.set_venues_paused(true);
+    let attempts = keep_attempts(&mut fixture);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_for(100);
+
+    set_max_price(&mut fixture, "100");
+    fixture.run_for(3_000);
+    fixture.set_venues_paused(false);
+
+    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+}
+
+#[test]
+fn refuse_no_match_of_an_order_that_has_taken_the_notes_of_a_cancelled_one() {
+    for delay_ms in [0, 300, 900] {
+        let mut fixture = Fixture::with_instruction_nodes(3).fund_members();
+        fixture.prices.remove(DEALERS[0]);
+        let attempts = keep_attempts(&mut fixture);
+        let create_order = |order_id| {
+            let mut order = create_long_order(order_id);
+            order.lines[0].quantity = 6 * MILLION;
+            order
+        };
+        fixture.submit_order(&create_order("a")).unwrap();
+        fixture.run_until(|_| !attempts.borrow().is_empty());
+        fixture.submit_order(&create_order("b")).unwrap();
+        fixture.simulation.set_message_filter(|_, _| true);
+        let first = attempts.borrow()[0].clone();
+        refuse_attempt(&mut fixture, &first, BUSY);
+        fixture.run_until(|fixture| {
+            let is_request =
+                |kind: &EventKind| matches!(kind, EventKind::Request(request) if request.reference == "b");
+            fixture.events.iter().any(|event| is_request(&event.kind))
+        });
+        fixture.run_for(delay_ms);
+
+        fixture.cancel_order("a").unwrap();
+
+        fixture.wait_for_settlement("b", DEALERS[1]);
+        assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::Cancelled, 0));
+    }
+}
+
+#[test]
+fn trade_no_attempt_whose_auction_a_member_repeats_after_its_no_trade_result() {
+    let mut fixture = Fixture::new_funded(5);
+    set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+    // A gateway stores no decline to a venue that its dealer has excluded.
+    DEALERS.into_iter().for_each(|dealer| drop(set_venues(&mut fixture, dealer, &[1]).unwrap()));
+    let attempts = keep_attempts(&mut fixture);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_until(|_| !attempts.borrow().is_empty());
+    let first = attempts.borrow()[0].clone();
+    start_kept_attempts(&mut fixture, vec![first.clone()]);
+    fixture.wait_for_state("a", |status| matches!(status.state, OrderState::Failed { .. }));
+    fixture.cancel_order("a").unwrap();
+    DEALERS.into_iter().for_each(|dealer| drop(set_venues(&mut fixture, dealer, &[0, 1]).unwrap()));
+
+    // The coordinator forgets the declines, as a lying one can.
+    fixture.simulation.restart_node(first.0);
+    fixture.run_for(1_000);
+    start_kept_attempts(&mut fixture, vec![first]);
+
+    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::NoTrade, 0));
+    assert!(fixture.has_reply(&Reply::Quote(QuoteState::Sent)), "the auction was not repeated");
+}
+
+/// Ends the attempts of three orders in random ways, cancels some orders, and then starts every attempt that was sent.
+fn check_cancellations(seed: u64) {
+    let (mut fixture, mut rng) = (Fixture::new_funded(seed), ChaCha12Rng::seed_from_u64(seed));
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION; 8]);
+    let (attempts, order_ids) = (keep_attempts(&mut fixture), ["a", "b", "c"]);
+    let dealer = fixture.network.market.get_member(&parse_member(DEALERS[0])).unwrap().address.account;
+    for order_id in order_ids {
+        let path_count = rng.random_range(1..=2);
+        fixture.submit_order(&NewOrder { path_count, ..create_long_order(order_id) }).unwrap();
+    }
+    let (end_ms, mut visited_count) = (fixture.simulation.get_time_ms() + rng.random_range(200..3_500), 0);
+    while fixture.simulation.get_time_ms() < end_ms {
+        let new_attempts = attempts.borrow()[visited_count..].to_vec();
+        visited_count += new_attempts.len();
+        for attempt in &new_attempts {
+            let refusal = match rng.random_range(0..7) {
+                0..3 => BUSY,
+                3 => OrderRefusal::Invalid { reason: String::new() },
+                4 => OrderRefusal::QuoteExpired { dealer },
+                5 => {
+                    let result = (compute_digest(&fixture, &attempt.1), Unmatched::Timeout);
+                    send_from_quorum(&mut fixture, &attempt.0, ToMember::Unmatched(vec![result]));
+                    continue;
+                }
+                _ => continue,
+            };
+            refuse_attempt(&mut fixture, attempt, refusal);
+        }
+        match rng.random_range(0..40) {
+            0..8 => fixture.deposit_notes(CLIENT, "USD", &[rng.random_range(MILLION..2 * MILLION)]),
+            8..12 => set_max_price(&mut fixture, ["99.6", "100", "101"][rng.random_range(0..3)]),
+            12 => fixture.simulation.restart_node(get_gateway(CLIENT)),
+            _ => {}
+        }
+        fixture.run_for(50);
+    }
+
+    let mut cancelled_ids = BTreeSet::from([order_ids[0], order_ids[rng.random_range(0..2)]]);
+    if rng.random_ratio(1, 4) {
+        cancelled_ids.extend(order_ids);
+        fixture.send_call(CLIENT, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: true }).unwrap();
+    } else {
+        cancelled_ids.iter().for_each(|order_id| drop(fixture.cancel_order(order_id).unwrap()));
+    }
+    if rng.random_ratio(1, 3) {
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+    }
+    fixture.run_for(1_000);
+    start_kept_attempts(&mut fixture, attempts.take());
+    fixture.run_for(8_000);
+
+    for order_id in cancelled_ids {
+        let call = Call::GetOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() };
+        let Ok(Reply::Order(report)) = fixture.send_call(CLIENT, call) else { panic!("seed {seed}") };
+        assert!(matches!(report.status.state, OrderState::Failed { .. }), "seed {seed}: {:?}", report.status);
+    }
+}
+
+#[test]
+fn trade_no_attempt_of_a_cancelled_order_however_it_has_ended() {
+    (0..40).for_each(check_cancellations);
+}
+
+#[test]
+fn revoke_a_refused_attempt_from_a_checkpoint() {
+    let mut fixture = Fixture::new_funded(4);
+    let attempts = keep_attempts(&mut fixture);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
+    let first = attempts.borrow()[0].clone();
+    refuse_attempt(&mut fixture, &first, BUSY);
+    fixture.run_for(300);
+
+    write_checkpoint(&mut fixture);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+}
