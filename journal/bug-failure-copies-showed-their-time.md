@@ -4,7 +4,7 @@
 - **Symptom:** a node could tell a history with an unfilled order from one without.
 - **Cause:** a gateway wrote its [page of failures](bug-state-lost-with-the-disk.md) when one became final, in a size that grew with their count.
 - **Fix:** it writes the latest page, padded to 16 KiB, at each whole second of its own clock. Controls go ahead of pages, so a slow node does not delay the kill switch.
-  A node alternates between two files for each register and overwrites them in place, which takes one data sync instead of a new file, a rename and two syncs.
+  A node alternates between two files for each register and overwrites them in place, which takes one data sync instead of a new file, a rename and two syncs. Small values [now share one file](bug-register-writes-delayed-trades.md).
 - **Cost:** up to 256 KiB/s from each gateway, even an idle one. With the `full` profile's 56 gateways, each node does 56 syncs and writes up to 0.9 MB a second. A failure is final up to 1 s later.
 - **A regression:** an independent model tester put a dealer's gateway on a 1 Mbit/s uplink, which the writes saturated, and its best quote lost 4 of 6 auctions. The first page now has 1 KiB until about ten failures
   outgrow it, which a node sees once, and a write waits longer before it is repeated. A gateway past that count still needed 2.1 Mbit/s.

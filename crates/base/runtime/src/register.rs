@@ -3,12 +3,15 @@
 //! A gateway writes to a quorum and reads from a quorum, so it finds its latest values after the loss of its own disk.
 //! Only the key that wrote a value can read or replace it.
 
+mod table;
+
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     fs,
     io::Write,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +20,7 @@ use vireo_crypto::PublicKey;
 use vireo_protocol::wire::{Channel, Envelope, Message, encode};
 use vireo_transport::Endpoint;
 
+use self::table::ValueTable;
 use crate::{FileError, create_private_directory, read_bytes, write_private_file};
 
 /// For each owner.
@@ -26,6 +30,10 @@ const FILE_VERSION: u32 = 1;
 const MIN_FILE_BYTES: usize = 4 << 10;
 /// For all owners that the node does not list. One without a sponsor can add to only the first eighth.
 const UNLISTED_BUDGET_BYTES: usize = 1 << 30;
+const TABLE_FILE_NAME: &str = "small-values";
+/// The least time between two commits of small values. Every gateway sends one each second, and a sync for each would
+/// take the disk from the ledger. See `journal/bug-register-writes-delayed-trades.md`.
+const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the size limit of a value. A request of that size is within the quota of an unknown key.
 pub const fn get_max_register_bytes(index: u16) -> usize {
@@ -124,11 +132,14 @@ impl Registers {
     }
 }
 
-/// [`Registers`] in two files each. A write replaces the file without the latest value, so a torn one loses nothing.
+/// [`Registers`] on the disk. Small values share a [`ValueTable`], and a register with a larger one has two files.
+///
+/// A write replaces the file without the latest value, so a torn one loses nothing.
 pub struct RegisterStore {
     directory: PathBuf,
     listed_keys: HashSet<PublicKey>,
     state: Mutex<StoreState>,
+    table: Mutex<ValueTable>,
 }
 
 #[derive(Default)]
@@ -136,8 +147,10 @@ struct StoreState {
     registers: Registers,
     /// By owner and index, which of the register's two files the next write replaces.
     free_slots: HashMap<(PublicKey, u16), u8>,
-    /// The owners whose files are being written.
-    writers: HashSet<PublicKey>,
+    /// The owners whose values are being written, each with the sizes in the budget before and after that.
+    writers: HashMap<PublicKey, [usize; 2]>,
+    /// The small values for the next commit. It is `Some` while a thread is committing.
+    queued_values: Option<Vec<(PublicKey, RegisterValue)>>,
     unlisted_bytes: usize,
 }
 
@@ -149,7 +162,13 @@ fn format_file_name(owner: &PublicKey, value: &RegisterValue, slot: u8) -> Strin
     format!("{owner}-{}-{slot}", value.index)
 }
 
-/// Overwrites a file of equal size in place, so that a gateway's periodic write changes no metadata that needs a sync.
+/// Returns `content` without its final checksum, if that matches.
+fn strip_checksum(content: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = content.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
+}
+
+/// Overwrites a file of equal size in place, which changes no metadata that needs a sync.
 fn overwrite_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
     match fs::File::options().write(true).open(path) {
         Ok(mut file) if file.metadata().is_ok_and(|metadata| metadata.len() == content.len() as u64) => {
@@ -173,12 +192,12 @@ impl RegisterStore {
         create_private_directory(&directory).map_err(FileError::from_io(&directory))?;
         for entry in fs::read_dir(&directory).map_err(FileError::from_io(&directory))? {
             let path = entry.map_err(FileError::from_io(&directory))?.path();
+            if path.ends_with(TABLE_FILE_NAME) {
+                continue;
+            }
             // A crash may have preceded its sync.
             fs::File::open(&path).and_then(|file| file.sync_data()).map_err(FileError::from_io(&path))?;
-            let content = read_bytes(&path)?;
-            let body = (content.split_last_chunk())
-                .filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
-            match body.and_then(|(body, _)| borsh::from_slice(body).ok()) {
+            match strip_checksum(&read_bytes(&path)?).and_then(|body| borsh::from_slice(body).ok()) {
                 Some((FILE_VERSION, owner, slot @ (0 | 1), value))
                     if path.ends_with(format_file_name(&owner, &value, slot)) =>
                 {
@@ -189,10 +208,11 @@ impl RegisterStore {
                 _ => tracing::warn!(path = %path.display(), "ignoring a file that holds no register"),
             }
         }
+        let table = ValueTable::open(&directory.join(TABLE_FILE_NAME), &mut state.registers)?;
         let unlisted_registers = state.registers.0.iter().filter(|(owner, _)| !listed_keys.contains(owner));
         state.unlisted_bytes =
             unlisted_registers.flat_map(|(_, values)| values.values()).map(count_file_bytes).sum();
-        Ok(Arc::new(Self { directory, listed_keys, state: state.into() }))
+        Ok(Arc::new(Self { directory, listed_keys, state: state.into(), table: table.into() }))
     }
 
     /// No other write of `owner` may be in progress.
@@ -220,25 +240,59 @@ impl RegisterStore {
             .map(|value| value.filter(|_| !self.listed_keys.contains(&owner)).map_or(0, count_file_bytes));
         let budget_bytes = UNLISTED_BUDGET_BYTES / if has_sponsor { 1 } else { 8 };
         let unlisted_bytes = state.unlisted_bytes + new_bytes - old_bytes;
-        if (new_bytes > old_bytes && unlisted_bytes > budget_bytes) || !state.writers.insert(owner) {
+        if (new_bytes > old_bytes && unlisted_bytes > budget_bytes) || state.writers.contains_key(&owner) {
             return;
         }
         state.unlisted_bytes = unlisted_bytes;
+        state.writers.insert(owner, [old_bytes, new_bytes]);
         let (store, endpoint) = (self.clone(), endpoint.clone());
-        tokio::task::spawn_blocking(move || {
-            let result = store.save_value(owner, value);
-            let state = &mut *store.state.lock();
-            state.writers.remove(&owner);
-            if let Err(error) = result {
-                state.unlisted_bytes = state.unlisted_bytes + old_bytes - new_bytes;
-                return tracing::error!(%error, "cannot save a gateway's register");
+        if value.ciphertext.len() > table::MAX_CIPHERTEXT_BYTES {
+            tokio::task::spawn_blocking(move || {
+                let (index, result) = (value.index, store.save_value(owner, value));
+                store.finish_write(&endpoint, owner, index, result.as_ref().err());
+            });
+        } else if let Some(values) = &mut state.queued_values {
+            values.push((owner, value));
+        } else {
+            state.queued_values = Some(vec![(owner, value)]);
+            tokio::task::spawn_blocking(move || store.commit_queued_values(&endpoint));
+        }
+    }
+
+    /// Returns once no value has arrived for [`MIN_COMMIT_INTERVAL`].
+    fn commit_queued_values(&self, endpoint: &Endpoint) {
+        let path = self.directory.join(TABLE_FILE_NAME);
+        while let Some(values) = self.take_queued_values() {
+            let next_commit_time = Instant::now() + MIN_COMMIT_INTERVAL;
+            let result = self.table.lock().save_values(&values).map_err(FileError::from_io(&path));
+            for (owner, value) in values {
+                let index = value.index;
+                if result.is_ok() {
+                    self.state.lock().registers.insert_value(owner, value);
+                }
+                self.finish_write(endpoint, owner, index, result.as_ref().err());
             }
-            state
-                .registers
-                .create_response(owner, &request)
-                .into_iter()
-                .for_each(|response| endpoint.send(response));
-        });
+            std::thread::sleep(next_commit_time.saturating_duration_since(Instant::now()));
+        }
+    }
+
+    /// After `None`, the next small value starts another thread.
+    fn take_queued_values(&self) -> Option<Vec<(PublicKey, RegisterValue)>> {
+        let queued_values = &mut self.state.lock().queued_values;
+        queued_values.take_if(|values| values.is_empty());
+        queued_values.as_mut().map(std::mem::take)
+    }
+
+    /// Confirms the write of `owner` to register `index`, unless it has failed with `error`.
+    fn finish_write(&self, endpoint: &Endpoint, owner: PublicKey, index: u16, error: Option<&FileError>) {
+        let state = &mut *self.state.lock();
+        let [old_bytes, new_bytes] = state.writers.remove(&owner).expect("the write is in progress");
+        if let Some(error) = error {
+            state.unlisted_bytes = state.unlisted_bytes + old_bytes - new_bytes;
+            return tracing::error!(%error, "cannot save a gateway's register");
+        }
+        let version = state.registers.get_version(&owner, index);
+        endpoint.send(Envelope::new(owner, &RegisterResponse::Stored { index, version }));
     }
 }
 
@@ -264,6 +318,64 @@ mod tests {
 
             assert_eq!(read_version(), version);
             assert_eq!(open_store().state.lock().unlisted_bytes, MIN_FILE_BYTES);
+        }
+    }
+
+    async fn start_endpoint() -> Endpoint {
+        let signing_key = vireo_crypto::SigningKey::from_secret(&vireo_crypto::Secret::from_bytes([1; 32]));
+        Endpoint::start(vireo_transport::EndpointConfig::new(signing_key)).await.unwrap().0
+    }
+
+    /// Returns once `store` has finished the write of each of `owners`.
+    async fn put_value(store: &Arc<RegisterStore>, owners: &[PublicKey], value: RegisterValue) {
+        let (endpoint, request) = (start_endpoint().await, RegisterRequest::Put(value));
+        owners
+            .iter()
+            .for_each(|owner| store.handle_request(&endpoint, &Envelope::new(*owner, &request), true));
+        while !store.state.lock().writers.is_empty() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn store_the_periodic_writes_of_all_gateways_in_one_file_of_bounded_size() {
+        let (directory, owners) =
+            (tempfile::tempdir().unwrap(), Vec::from_iter((0..56).map(|byte| PublicKey([byte; 32]))));
+        let open_store = || RegisterStore::open(directory.path().into(), HashSet::new()).unwrap();
+        let store = open_store();
+
+        for version in 1..=12 {
+            let value =
+                RegisterValue { index: version % 2, version: version.into(), ciphertext: vec![0; 1 << 10] };
+            put_value(&store, &owners, value).await;
+        }
+
+        let files = fs::read_dir(directory.path()).unwrap();
+        let file_sizes = Vec::from_iter(files.map(|entry| entry.unwrap().metadata().unwrap().len() as usize));
+        assert_eq!(file_sizes.len(), 1, "the writes have created files");
+        assert!(file_sizes[0] < 4 * owners.len() * MIN_FILE_BYTES, "the file has {} bytes", file_sizes[0]);
+        let store = open_store();
+        for owner in &owners {
+            assert_eq!([0, 1].map(|index| store.state.lock().registers.get_version(owner, index)), [12, 11]);
+        }
+    }
+
+    #[tokio::test]
+    async fn keep_the_latest_value_of_a_register_whose_size_changes() {
+        let (directory, owner) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+        let open_store = || RegisterStore::open(directory.path().into(), HashSet::new()).unwrap();
+        let create_value =
+            |version, byte_count| RegisterValue { index: 1, version, ciphertext: vec![0; byte_count] };
+        // A small value can also be in a file of its own.
+        open_store().save_value(owner, create_value(1, 100)).unwrap();
+
+        for (version, byte_count) in (2..).zip([100, 8_000, 100, 100, 8_000, 8_000, 100]) {
+            put_value(&open_store(), &[owner], create_value(version, byte_count)).await;
+
+            let store = open_store();
+            let state = store.state.lock();
+            assert_eq!(state.registers.get_version(&owner, 1), version);
+            assert_eq!(state.unlisted_bytes, byte_count.max(MIN_FILE_BYTES));
         }
     }
 }
