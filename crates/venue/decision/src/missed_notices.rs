@@ -138,3 +138,44 @@ impl MissedNotices {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use vireo_runtime::LogCommand;
+
+    use super::*;
+
+    /// Returns the retention key below which the log is pruned, and that of each snapshot.
+    fn prune_log(missed: &mut MissedNotices, ledger_time_ms: u64) -> (u64, Vec<u64>) {
+        let (mut effects, mut snapshot_keys) = (Effects::default(), Vec::new());
+        missed.prune_log(ledger_time_ms, &mut effects);
+        let Some(LogCommand::Prune { below_retention_key }) = effects.log_commands.pop() else {
+            panic!("the last command is no prune")
+        };
+        for command in effects.log_commands {
+            if let LogCommand::Append { entry, retention_key, .. } = command
+                && let LogEntry::MissedNotices { is_snapshot: true, notices, .. } =
+                    LogEntry::decode(&entry).unwrap()
+            {
+                assert_eq!(notices.len(), 1);
+                snapshot_keys.push(retention_key);
+            }
+        }
+        (below_retention_key, snapshot_keys)
+    }
+
+    #[test]
+    fn prune_the_log_up_to_the_latest_snapshot_of_the_notices() {
+        let mut missed = MissedNotices::default();
+        assert_eq!([10, 20].map(|time_ms| prune_log(&mut missed, time_ms).0), [10, 20]);
+        let notice = CertifiedNotice::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        missed.logged_byte_count = LOG_BYTES_PER_SNAPSHOT_BYTE * count_bytes(&notice) - 1;
+        missed.insert_notices(PublicKey([1; 32]), false, vec![notice]);
+
+        assert_eq!(prune_log(&mut missed, 30), (20, vec![]));
+        missed.logged_byte_count += 1;
+        assert_eq!(prune_log(&mut missed, 40), (40, vec![40]));
+        assert_eq!(prune_log(&mut missed, 50), (40, vec![]));
+    }
+}
