@@ -36,7 +36,12 @@ pub(crate) struct FailureLog {
     last_tags: BTreeMap<PublicKey, u64>,
     /// The client of each unsynced entry, oldest first.
     unsynced_clients: VecDeque<PublicKey>,
+    /// No checkpoint has them.
+    pub tag_aliases: Arc<TagAliases>,
 }
+
+/// By client and by the tag under which the release of log version 4 has returned a failure of version 3, its present tag.
+pub(crate) type TagAliases = BTreeMap<(PublicKey, u64), u64>;
 
 /// The encoding of a [`FailureLog`].
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -94,6 +99,17 @@ impl FailureLog {
         order
     }
 
+    /// Appends `order` under the next tag in sequence, and keeps as an alias the tag that [`Self::push_order`] would have
+    /// given it if it had appended all of them.
+    pub fn push_counted_order(&mut self, client: PublicKey, order: FailedOrder) {
+        let last_alias = self.tag_aliases.range((client, 0)..=(client, u64::MAX)).next_back();
+        let alias = order.tag.max(last_alias.map_or(0, |((_, alias), _)| alias + 1));
+        let tag = self.push_order(client, FailedOrder { tag: 0, ..order }).tag;
+        if alias > tag {
+            Arc::make_mut(&mut self.tag_aliases).insert((client, alias), tag);
+        }
+    }
+
     /// Marks the oldest unsynced entry as synced.
     pub fn confirm_failure(&mut self) {
         let count_synced = |own: &ClientFailures| own.orders.len() - own.unsynced_count;
@@ -115,8 +131,9 @@ impl FailureLog {
         self.list_newest_first(client).next().map(|order| order.tag)
     }
 
-    /// Returns the oldest failures of `client` whose tags are above `after_tag`.
+    /// Returns the oldest failures of `client` whose tags are above `after_tag`, which may be an alias.
     pub fn list_failures(&self, client: &PublicKey, after_tag: Option<u64>) -> Vec<FailedOrder> {
+        let after_tag = after_tag.map(|tag| self.tag_aliases.get(&(*client, tag)).copied().unwrap_or(tag));
         let later_orders = self.list_newest_first(client).take_while(|order| Some(order.tag) > after_tag);
         later_orders.collect::<Vec<_>>().into_iter().rev().take(MAX_FAILURES_PER_CALL).cloned().collect()
     }

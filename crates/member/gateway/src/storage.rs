@@ -24,7 +24,7 @@ use crate::{
     context::Context,
     dealers::{AnswerLog, AnswerRecord},
     distributions::Entitlements,
-    failures::{FailureLog, create_failed_order},
+    failures::{FailureLog, TagAliases, create_failed_order},
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{AttemptInputs, Lifetime, Orders},
     payments::PaymentIndex,
@@ -80,6 +80,8 @@ pub(crate) enum LogRecord {
     KillSwitchEnded(PublicKey, u64),
     /// The auction archive may lack the notices of these trades, which precede this generation's checkpoint.
     NoticesUnsynced(Vec<UnsyncedTrade>),
+    /// It is repeated in each generation, if there are any.
+    TagsAliased(Arc<TagAliases>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -146,6 +148,9 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
         let trades = watcher.missing_notices.list_unsynced_trades();
         if !trades.is_empty() {
             context.log.append_urgent_change(LogRecord::NoticesUnsynced(trades));
+        }
+        if !context.failures.tag_aliases.is_empty() {
+            context.log.append_urgent_change(LogRecord::TagsAliased(context.failures.tag_aliases.clone()));
         }
     }
 }
@@ -253,13 +258,14 @@ pub(crate) fn recover_state(
                 if let Some((_, stored)) = orders.remove_order(context, &nullifier)
                     && let Outcome::Failed(failure) = finished.outcome
                 {
-                    let mut order = create_failed_order(&stored, nullifier, failure);
+                    let order = create_failed_order(&stored, nullifier, failure);
                     // A checkpoint of version 3 can only count its failures, and an older backup must give the same tags. The
                     // release that wrote version 4 has already returned the other tags in cursors.
                     if version == version3::VERSION && !has_version_4 {
-                        order.tag = 0;
+                        context.failures.push_counted_order(stored.client, order);
+                    } else {
+                        context.failures.push_order(stored.client, order);
                     }
-                    context.failures.push_order(stored.client, order);
                     context.failures.confirm_failure();
                 }
                 context.finished.insert(&nullifier, finished);
@@ -285,6 +291,7 @@ pub(crate) fn recover_state(
                 context.log.kill_switch_end_times_ms.insert(key, end_ms);
             }
             LogRecord::NoticesUnsynced(trades) => watcher.missing_notices.restore_trades(trades),
+            LogRecord::TagsAliased(aliases) => context.failures.tag_aliases = aliases,
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),

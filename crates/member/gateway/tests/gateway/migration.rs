@@ -135,7 +135,6 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "the cursor skips a failure")]
 fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_their_backup() {
     let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
     let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
@@ -165,6 +164,11 @@ fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_the
 
     let order_ids = Vec::from_iter(orders.iter().map(|order| &order.order_id));
     assert_eq!(order_ids, ["second"], "the cursor skips a failure");
+    crate::faults::write_checkpoint(&mut fixture);
+    fixture.simulation.prune_log(gateway);
+    fixture.simulation.restart_node(gateway);
+    let call = Call::ListFailures { member: parse_member(CLIENT), after_tag: Some(first_tag) };
+    assert_eq!(fixture.send_call(CLIENT, call), Ok(Reply::Failures(orders)));
 }
 
 #[test]

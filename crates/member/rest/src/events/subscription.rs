@@ -66,6 +66,9 @@ impl Subscription {
                     return Ok(events);
                 }
                 let end = self.service.hub.read_end_cursor(&self.identity.member).await?;
+                if self.cursor.failure_tag > end.failure_tag {
+                    self.resolve_tag_alias().await?;
+                }
                 (self.cursor.live, self.replay_end) = (None, Some(end));
                 continue;
             };
@@ -79,6 +82,15 @@ impl Subscription {
                 return Ok(events);
             }
         }
+    }
+
+    /// A restored backup can have the cursor's failure under a lower tag, which the gateway finds by its alias.
+    async fn resolve_tag_alias(&mut self) -> Result<()> {
+        let (member, tag) = (self.identity.member.clone(), self.cursor.failure_tag);
+        if let Some(next_order) = self.service.client.list_failures(member, tag).await?.first() {
+            self.cursor.failure_tag = tag.min(Some(next_order.tag - 1));
+        }
+        Ok(())
     }
 
     /// Gives `last_event` a live cursor, since a reader that resumes from any other starts a new replay.
