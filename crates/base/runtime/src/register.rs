@@ -37,7 +37,7 @@ const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the size limit of a value. A request of that size is within the quota of an unknown key.
 pub const fn get_max_register_bytes(index: u16) -> usize {
-    if index == 0 { 512 << 10 } else { 16 << 10 }
+    if index == 0 { 512 << 10 } else { 32 << 10 }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

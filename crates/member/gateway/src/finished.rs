@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
 use vireo_protocol::{Nullifier, wire::encode};
 
-use self::shared_queue::{IndexedQueue, Key, SharedQueue};
+pub(crate) use self::shared_queue::Key;
+use self::shared_queue::{IndexedQueue, SharedQueue};
 use crate::api::Failure;
 
 /// Past this count the oldest entry keeps only its sequences or its failure, in [`OldTrades`].
@@ -98,7 +99,7 @@ pub(crate) type FinishedEntries = SharedQueue<Entry>;
 /// the ledger keeps the receipts, because it finds no event by its nullifier.
 pub(crate) type OldTrades = SharedQueue<(u64, u64)>;
 
-fn create_key(nullifier: &Nullifier) -> Key {
+pub(crate) fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
 
@@ -128,6 +129,14 @@ impl FinishedIndex {
         let key = create_key(nullifier);
         (self.entries.get(&key).map(|(finished, _)| *finished))
             .or_else(|| self.old_trades.get(&key).copied().map(Finished::unpack_outcome))
+    }
+
+    pub fn list_failure_keys(&self) -> impl Iterator<Item = Key> {
+        let entries = self.entries.iter().map(|&(key, (finished, _))| (key, finished));
+        let old_entries =
+            self.old_trades.iter().map(|&(key, packed)| (key, Finished::unpack_outcome(packed)));
+        (entries.chain(old_entries))
+            .filter_map(|(key, finished)| matches!(finished.outcome, Outcome::Failed(_)).then_some(key))
     }
 
     pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<&str> {

@@ -9,7 +9,7 @@ const CHUNK_LENGTH: usize = 1_024;
 /// A hash map rehashes all its entries when it grows, so the index is split by the key's first byte.
 const SHARD_COUNT: usize = 256;
 
-pub(super) type Key = [u8; 16];
+pub(crate) type Key = [u8; 16];
 
 /// A clone shares the chunks, and a change copies only its own. It has the encoding of a `Vec`.
 #[derive(Clone)]
@@ -87,6 +87,10 @@ impl<T: Clone> IndexedQueue<T> {
 
     pub fn share_queue(&self) -> SharedQueue<T> {
         self.queue.clone()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Key, T)> {
+        self.queue.iter()
     }
 
     pub fn count_entries(&self) -> usize {

@@ -211,6 +211,14 @@ impl Orders {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
         validate_hosted_order(context, account, order)?;
+        if context.replicas.failures.may_have_failed(|| compute_nullifier(context, account, &order.order_id))
+        {
+            let message = format!(
+                "order_id {:?} may be that of a failed order which only a lost disk had; use another order_id",
+                order.order_id
+            );
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
         self.admission.check_capacity(context.now_ms, account, &self.order_shares)
     }
 

@@ -16,9 +16,7 @@ use vireo_protocol::{
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     wire::Outbox,
 };
-use vireo_runtime::{
-    REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue, get_max_register_bytes,
-};
+use vireo_runtime::{REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterValue};
 
 use super::{CONTROLS_INDEX, FIRST_DELTA_INDEX};
 
@@ -30,10 +28,12 @@ const MIN_BYTES_PER_MS: usize = 16;
 const DOWNLINK_FACTOR: usize = 4;
 /// Finds the values that a node has lost without a disconnection.
 const LIST_INTERVAL_MS: u64 = 30_000;
-/// The ciphertext of the controls has this size, or a larger power of two. That of a page fills its register.
+/// The ciphertext of the controls has this size, or a larger power of two.
 const MIN_CIPHERTEXT_BYTES: usize = 2 << 10;
 /// The first page has this size while it fits, since most dealers' gateways never have a failure.
 const INITIAL_PAGE_BYTES: usize = 1 << 10;
+/// Without its shard of the filter.
+pub(super) const PAGE_BYTES: usize = 16 << 10;
 pub(super) const DELTA_BYTES: usize = 1 << 10;
 pub(super) const TAG_BYTES: usize = 16;
 /// A version has an epoch, a byte that starts at random and counts whole pages, and a count of the page's deltas.
@@ -46,7 +46,7 @@ fn get_min_ciphertext_bytes(index: u16) -> usize {
     match index {
         CONTROLS_INDEX => MIN_CIPHERTEXT_BYTES,
         FIRST_DELTA_INDEX.. => DELTA_BYTES,
-        _ => get_max_register_bytes(index),
+        _ => PAGE_BYTES,
     }
 }
 

@@ -11,16 +11,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::Nullifier;
-use vireo_runtime::get_max_register_bytes;
 
 use super::{
     CONTROLS_INDEX, DELTA_COUNT, FIRST_DELTA_INDEX, PAGE_COUNT, Replicas,
-    client::{DELTA_BYTES, TAG_BYTES, VERSIONS_PER_PAGE, compute_page_version},
+    client::{DELTA_BYTES, PAGE_BYTES, TAG_BYTES, VERSIONS_PER_PAGE, compute_page_version},
+    filter::{FailureFilter, Shard},
 };
 use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
-    finished::{Fingerprint, Finished, Outcome},
+    finished::{Fingerprint, Finished, Outcome, create_key},
 };
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
@@ -52,13 +52,17 @@ struct Page {
 }
 
 impl Page {
+    /// Returns its position in the ring.
+    fn get_position(&self) -> u16 {
+        (self.number % u64::from(PAGE_COUNT)) as u16
+    }
+
     fn get_index(&self) -> u16 {
-        CONTROLS_INDEX + 1 + (self.number % u64::from(PAGE_COUNT)) as u16
+        CONTROLS_INDEX + 1 + self.get_position()
     }
 
     fn count_free_bytes(&self) -> usize {
-        (get_max_register_bytes(self.get_index()) - TAG_BYTES - PAGE_RESERVE_BYTES)
-            .saturating_sub(count_bytes(self))
+        (PAGE_BYTES - TAG_BYTES - PAGE_RESERVE_BYTES).saturating_sub(count_bytes(self))
     }
 }
 
@@ -120,6 +124,9 @@ pub(crate) struct FailureReplicas {
     exclusive_until_ms: Option<u64>,
     /// Whether another process may have reported final failures whose copies are lost.
     pub may_lack_failures: bool,
+    filter: FailureFilter,
+    /// Whether the ring may have overwritten pages that this disk has never read, so that only `filter` has their failures.
+    pub(super) lacks_overwritten_pages: bool,
     is_writing: bool,
     write_started_ms: u64,
     next_write_ms: u64,
@@ -140,6 +147,11 @@ impl FailureReplicas {
     /// Returns whether no other process can have reported a final failure that this one lacks.
     pub fn is_exclusive(&self, now_ms: u64) -> bool {
         Some(now_ms) < self.exclusive_until_ms
+    }
+
+    /// Returns whether an order that the disk does not know may have finally failed on another one.
+    pub fn may_have_failed(&self, compute_nullifier: impl FnOnce() -> Nullifier) -> bool {
+        self.lacks_overwritten_pages && self.filter.may_contain_key(create_key(&compute_nullifier()))
     }
 
     pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
@@ -171,6 +183,9 @@ impl Context {
             return;
         }
         let is_first_write = !(replicas.is_restored || replicas.is_writing);
+        if is_first_write {
+            self.finished.list_failure_keys().for_each(|key| replicas.filter.insert_key(key));
+        }
         let pages = self.take_fetched_pages();
         let has_adopted_pages = !pages.is_empty();
         let copies = pages.iter().flat_map(|(_, page)| &page.failures);
@@ -199,6 +214,7 @@ impl Context {
                 self.now_ms
             };
             for failure in std::mem::take(&mut replicas.written_failures) {
+                self.replicas.failures.filter.insert_key(create_key(&failure.order.nullifier));
                 apply_failure(self, failure);
             }
             self.log.append_change(self.replicas.create_log_record());
@@ -238,10 +254,11 @@ impl Context {
     fn take_fetched_pages(&mut self) -> Vec<(u64, Page)> {
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
         let min_version = compute_page_version(replicas.applied_version).max(replicas.version + 1);
-        let values = client.take_fetched_values::<Page>(CONTROLS_INDEX + 1.., min_version);
+        let values = client.take_fetched_values::<(Page, Shard)>(CONTROLS_INDEX + 1.., min_version);
         let mut pages = Vec::<(u64, Page)>::new();
-        for (index, version, content) in values {
+        for (index, version, (content, shard)) in values {
             if index < FIRST_DELTA_INDEX {
+                replicas.filter.merge_shard(content.get_position(), &shard);
                 pages.push((version, content));
             } else if let Some((page_version, page)) = pages.last_mut()
                 && compute_page_version(*page_version) == compute_page_version(version)
@@ -252,6 +269,9 @@ impl Context {
                 (page.is_backfilled, page.max_expiry_ms) = (content.is_backfilled, content.max_expiry_ms);
             }
         }
+        let list_numbers = || pages.iter().map(|(_, page)| page.number);
+        let page_count = list_numbers().max().zip(list_numbers().min()).map_or(0, |(max, min)| max - min + 1);
+        replicas.lacks_overwritten_pages |= page_count >= PAGE_COUNT.into();
         let last_number = pages.last().map_or(0, |(_, page)| page.number);
         // A page with a higher number and a lower version never reached a quorum.
         pages.retain(|(_, page)| page.number <= last_number);
@@ -334,11 +354,17 @@ impl Context {
                 .max(self.answers.get_max_unquoted_expiry_ms())
                 .max(self.replicas.failures.max_unlogged_expiry_ms);
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        client.write_value(
-            index,
-            version,
-            &Page { synced_version: replicas.synced_version, max_expiry_ms, ..content },
-        );
+        let content = Page { synced_version: replicas.synced_version, max_expiry_ms, ..content };
+        // No failure precedes the first page.
+        if index < FIRST_DELTA_INDEX && content.number > 0 {
+            client.write_value(
+                index,
+                version,
+                &(&content, replicas.filter.get_shard(content.get_position())),
+            );
+        } else {
+            client.write_value(index, version, &content);
+        }
         (replicas.version, replicas.written_index) = (version, index);
         (replicas.is_writing, replicas.write_started_ms) = (true, self.now_ms);
     }

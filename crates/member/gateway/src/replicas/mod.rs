@@ -4,6 +4,7 @@
 mod client;
 mod controls;
 mod failures;
+mod filter;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Secret};
@@ -28,7 +29,8 @@ const DELTA_COUNT: usize = (vireo_runtime::REGISTER_COUNT - FIRST_DELTA_INDEX) a
 pub(crate) struct ReplicaProgress {
     controls_version: u64,
     unreplicated_settings: Vec<(PublicKey, Setting)>,
-    /// It is 0 until every failure of the disk has a copy.
+    /// It is 0, so that a start reads every page, until every failure of the disk has a copy, and if the disk lacks
+    /// overwritten pages.
     failures_version: u64,
     is_log_outdated: bool,
 }
@@ -55,7 +57,11 @@ impl Replicas {
         LogRecord::Replicated(ReplicaProgress {
             controls_version: self.controls.version,
             unreplicated_settings: self.controls.unreplicated_settings.keys().copied().collect(),
-            failures_version: if self.failures.is_backfilling { 0 } else { self.failures.applied_version },
+            failures_version: if self.failures.is_backfilling || self.failures.lacks_overwritten_pages {
+                0
+            } else {
+                self.failures.applied_version
+            },
             is_log_outdated: self.failures.is_log_outdated,
         })
     }

@@ -2,6 +2,7 @@
 
 use vireo_gateway::api::*;
 use vireo_protocol::{Mode, wire::Channel};
+use vireo_runtime::simulation::DiskCopy;
 
 use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*};
 
@@ -487,22 +488,64 @@ fn keep_a_failure_without_a_copy_after_the_loss_of_its_disk() {
     assert_eq!(fixture.submit_order(&order).unwrap().status.state, expected, "the final failure has changed");
 }
 
-#[test]
-#[should_panic(expected = "the ring has overwritten the failure")]
-fn keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk() {
+fn create_padded_order(index: usize) -> NewOrder {
+    create_old_order(&format!("{index:0>MAX_ID_BYTES$}"))
+}
+
+fn overwrite_first_pages(fixture: &mut Fixture) {
     const BATCH_LENGTH: usize = 250;
-    let (mut fixture, gateway) = (Fixture::new(15), get_gateway(CLIENT));
-    fixture.run_for(20_000);
-    fixture.submit_order(&create_old_order("a")).unwrap();
-    fixture.wait_for_failure("a");
     // A page holds 76 failures with ids of this length.
     for first_index in (0..80 * usize::from(vireo_runtime::REGISTER_COUNT)).step_by(BATCH_LENGTH) {
         for index in first_index..first_index + BATCH_LENGTH {
-            fixture.start_order(&create_old_order(&format!("{index:0>MAX_ID_BYTES$}")));
+            fixture.start_order(&create_padded_order(index));
         }
         fixture.run_for(50);
     }
     fixture.run_for(15_000);
+}
+
+#[test]
+fn trade_no_failed_order_that_is_older_than_the_ring_of_pages_on_any_disk() {
+    let (mut fixture, gateway) = (Fixture::new_funded(15), get_gateway(CLIENT));
+    let old_disk = fixture.simulation.copy_disk(gateway);
+    let (order, prices) = (create_order("a", MILLION, Mode::Proven), std::mem::take(&mut fixture.prices));
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    fixture.prices = prices;
+    // The next process has the failure only from its log.
+    fixture.run_for(3_000);
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(20_000);
+    overwrite_first_pages(&mut fixture);
+
+    for disk in [old_disk, DiskCopy::from_entries([])] {
+        fixture.simulation.restore_disk(gateway, disk);
+        // The second start has a log that reflects the latest page.
+        for _ in 0..2 {
+            fixture.simulation.restart_node(gateway);
+
+            assert_eq!(fixture.submit_order(&order).err().map(|error| error.code), Some(ErrorCode::Refused));
+            for order in (0..10_000).step_by(97).map(create_padded_order) {
+                let reply =
+                    fixture.send_call(CLIENT, Call::CheckOrder { member: parse_member(CLIENT), order });
+                assert_ne!(reply, Ok(Reply::OrderChecked { is_new: true }));
+            }
+            fixture.run_for(3_000);
+        }
+    }
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("b", DEALERS[1]);
+    assert_eq!(fixture.count_trades(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the ring has overwritten the failure")]
+fn keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk() {
+    let (mut fixture, gateway) = (Fixture::new(15), get_gateway(CLIENT));
+    fixture.run_for(20_000);
+    fixture.submit_order(&create_old_order("a")).unwrap();
+    fixture.wait_for_failure("a");
+    overwrite_first_pages(&mut fixture);
 
     fixture.simulation.wipe_node(gateway);
     fixture.simulation.restart_node(gateway);
