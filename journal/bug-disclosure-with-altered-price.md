@@ -13,6 +13,8 @@ and compares the result. AES-GCM-SIV does not commit to its key. But the commitm
 Each attempt and each quote has its own key, so it opens no other trade.
 
 A file of version 1 or 2 has no key, and must still verify. Nothing in it fixes the last digits of a price unless it has the auction, so the verifier states that it has not checked them.
+It cannot refuse such a file for an altered price. A real trade at that price has the same commitments, and differs only in the memos' ciphertext, which is pseudorandom without the key. So any rule that refuses
+the one also refuses the other. `refuse_an_altered_price_in_a_disclosure_without_a_memo_key` is expected to fail.
 
 **Cost.** The disclosure's format has version 3, and 49 more bytes.
 

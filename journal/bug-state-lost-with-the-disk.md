@@ -28,7 +28,7 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 - A start needs one more read and one synced write at 11 nodes. A final failure waits for the next
   [periodic write](bug-failure-copies-showed-their-time.md). A trade costs nothing.
 - A settlement node sees when a gateway's controls change, and when a page of about 160 failures fills. It sees no member, id, reason or amount.
-- A node keeps up to 17 MiB for each gateway, in memory too. An old failure takes 32 bytes of a gateway's checkpoint for ever.
+- A node keeps up to 33 MiB for each gateway, in memory too. An old failure takes 32 bytes of a gateway's checkpoint for ever.
 - There is a new channel, and the log has two new records.
 
 ## Not fixed
@@ -42,8 +42,10 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
   outlived its disk, and the nodes saw nothing new. But of 1,000 orders at paused venues it acknowledged 4 a second, and none after the 64th. It also failed 16 other gateway tests, and was dropped.
   No tuning removes that limit. A node sees the bytes that it gets, so hiding a rate of orders means always sending at that rate. At 140 bytes an order and 2,500 a second, that is 45 Mbit/s from every idle gateway to 16 nodes.
   Writes that follow the load show the nodes the orders that never trade.
+  Two more designs were considered and not built. A front end cannot report an order that its core has lost, since its own state is on the same disk. A copy that no reply waits for still
+  loses the orders of the last second, which is where most open orders are, and all but the six or so that a delta holds.
   `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
-- **Failures beyond the ring** are on one disk. A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
+- **The reasons of failures beyond the ring** are on one disk, although [their orders never trade](bug-overwritten-failure-traded.md). A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
   only moves the loss. `gateway::keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.
 
 ## Later corrections
