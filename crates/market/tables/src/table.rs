@@ -137,7 +137,7 @@ impl Table {
         self.source.find_line(position.0)
     }
 
-    /// Refuses a row whose cells may not be under their own columns, or that contains other rows.
+    /// Refuses a row that may be commented out, whose cells may not be under their own columns, or that contains other rows.
     fn check_shape(&self, position: RowPosition, record: &StringRecord) -> Result<(), InputError> {
         let (names, delimiter) = (&self.header.names, char::from(self.header.delimiter));
         // From one cell to the same cell of the next row, there are as many delimiters as in a whole row.
@@ -147,7 +147,9 @@ impl Table {
             !self.ignores_unnamed_columns && trim_cell(name).is_empty() && !trim_cell(cell).is_empty()
         };
         let (cell_count, column_count) = (record.len(), names.len());
-        let (index, message) = if let Some(index) = record.iter().position(contains_row) {
+        let (index, message) = if self.source.text[position.0..].trim_start_matches(' ').starts_with('#') {
+            (0, "the row starts with #, so it may be commented out or hold a spreadsheet's error; delete the row, or quote its first value".to_owned())
+        } else if let Some(index) = record.iter().position(contains_row) {
             (
                 index,
                 "the cell's opening quote is not closed in its row, so the cell contains the following rows"

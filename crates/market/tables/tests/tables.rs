@@ -158,8 +158,20 @@ fn refuse_ids_that_a_spreadsheet_reads_as_times_formulas_or_formatted_numbers() 
     for id in altered_ids.split('|') {
         assert!(read_id(id).expect_err(id).message.contains("spreadsheet"), "{id}");
     }
-    for id in ["ORD 09:30:15", "T09:30", "DESK:1", "#12", "A=1", "10.20.30.40", "12 34"] {
+    for id in ["ORD 09:30:15", "T09:30", "DESK:1", "A=1", "10.20.30.40", "12 34"] {
         assert_eq!(read_id(id).unwrap(), [id]);
+    }
+}
+
+#[test]
+fn refuse_a_row_that_may_be_commented_out() {
+    for text in ["id,amount\n# A,1\n", "id,amount\n #12,1\n", "note,id,amount\n#,A,1\n"] {
+        let error = read_ids(text, &[]).expect_err(text);
+        assert_eq!((error.line, error.column), (Some(2), Some(1)), "{error}");
+        assert!(error.message.contains("commented out"), "{error}");
+    }
+    for text in ["id,amount\n\"#12\",1\n", "amount,id\n1,#12\n", "# Orders\n# id,amount\n\"#12\",1\n"] {
+        assert_eq!(read_ids(text, &[]).unwrap(), ["#12"], "{text}");
     }
 }
 
