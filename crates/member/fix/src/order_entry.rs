@@ -16,6 +16,7 @@ use crate::{
     context::Context,
     instruments::{format_date, get_dealt_currency},
     quote_id::apply_quote_id,
+    session::LogonTimes,
     terms::{
         LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
         create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
@@ -32,6 +33,7 @@ pub(crate) const STALE_RECEIPT_TIME_MS: u64 = 0;
 pub(crate) fn decode_order(
     context: &Context,
     member: &MemberId,
+    logon_times: Option<LogonTimes>,
     message: &Message,
 ) -> Result<NewOrder, TermsError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
@@ -48,7 +50,8 @@ pub(crate) fn decode_order(
         Some("6") => Some(message.get_timestamp(tag::EXPIRE_TIME)?),
         _ => message.find_timestamp(tag::EXPIRE_TIME)?,
     };
-    let is_stale = is_stale(context, message)? || expiry.is_some_and(|expiry| expiry.0 <= now_ms);
+    let is_stale =
+        is_stale(context, logon_times, message)? || expiry.is_some_and(|expiry| expiry.0 <= now_ms);
     if !is_stale {
         check_value(
             message,
@@ -156,13 +159,20 @@ pub(crate) fn decode_price_request(
 
 /// A copy of an order from before the acceptor's start is stale at any age. An acceptor that has lost its disk asks
 /// for such copies by itself, and the original may have had a final answer.
-fn is_stale(context: &Context, message: &Message) -> Result<bool, FieldError> {
+fn is_stale(
+    context: &Context,
+    logon_times: Option<LogonTimes>,
+    message: &Message,
+) -> Result<bool, FieldError> {
     let sending_time = message.get_timestamp(tag::SENDING_TIME)?;
     let earlier_times =
         [message.find_timestamp(tag::ORIG_SENDING_TIME)?, message.find_timestamp(tag::TRANSACT_TIME)?];
     let first_time = earlier_times.into_iter().flatten().fold(sending_time, Ord::min);
     let is_copy = message.is_copy()?;
-    let uptime_ms = context.started_ms.map_or(0, |started_ms| context.time.monotonic_ms - started_ms);
+    // A copy may be read long after it was sent, so its age is compared with the uptime at the Logon that preceded it.
+    let sent_ms = (logon_times.filter(|logon| first_time <= logon.sending_time))
+        .map_or(context.time.monotonic_ms, |logon| logon.monotonic_ms);
+    let uptime_ms = context.started_ms.map_or(0, |started_ms| sent_ms.saturating_sub(started_ms));
     Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
         || (is_copy && sending_time.0 - first_time.0 > uptime_ms))
 }

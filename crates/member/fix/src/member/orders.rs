@@ -176,8 +176,8 @@ impl Member {
         let order_id = message.get_identifier(tag::CL_ORD_ID)?;
         let nullifier = self.identity.compute_order_nullifier(&context.network_id, order_id);
         let original = self.orders.get_order(&nullifier);
-        let member = self.identity.member.clone();
-        let (order, rejection) = match (decode_order(context, &member, message), original) {
+        let (member, logon_times) = (self.identity.member.clone(), self.session.get_logon_times());
+        let (order, rejection) = match (decode_order(context, &member, logon_times, message), original) {
             (Err(TermsError::Field(error)), _) => return Err(error),
             (Err(_), _) if context.is_catching_up => {
                 self.refuse_request(context, message, CATCHING_UP_TEXT);
@@ -197,7 +197,7 @@ impl Member {
             }
             (Ok(order), Some(_)) => (Some(order), create_conflict()),
             (Err(TermsError::Refused(reason, text)), _) => (
-                decode_order(context, &member, &message.omit_tags(&TIME_DEPENDENT_TAGS)).ok(),
+                decode_order(context, &member, logon_times, &message.omit_tags(&TIME_DEPENDENT_TAGS)).ok(),
                 original.map_or((reason, text), |_| create_conflict()),
             ),
         };

@@ -1,6 +1,6 @@
 //! Checks the header and the sequence number of each message, and handles the administrative ones.
 
-use super::{Link, LogonBuffer, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
+use super::{Link, LogonBuffer, LogonTimes, REQUEST_TIMEOUT_MS, SequenceNumbers, Session};
 use crate::{
     ACCEPTOR_COMP_ID, ConnectionId,
     codec::{Body, FieldError, Message, MessageType, RejectReason, is_valid_message_type, tag},
@@ -21,6 +21,11 @@ impl Session {
         let now_ms = context.time.monotonic_ms;
         self.link = Some(Link {
             id,
+            // An invalid SendingTime ends the session below.
+            logon_times: LogonTimes {
+                sending_time: logon.get_timestamp(tag::SENDING_TIME).unwrap_or_default(),
+                monotonic_ms: now_ms,
+            },
             heartbeat_ms: 0,
             last_received_ms: now_ms,
             last_sent_ms: now_ms,

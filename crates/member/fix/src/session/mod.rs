@@ -50,9 +50,18 @@ pub(crate) struct SentMessage {
     is_possible_resend: bool,
 }
 
+/// When a connection's Logon was sent and read. The member sends application messages only after the answer.
+#[derive(Clone, Copy)]
+pub(crate) struct LogonTimes {
+    /// By the member's clock.
+    pub sending_time: UtcTimestamp,
+    pub monotonic_ms: u64,
+}
+
 /// The state of a logged-on connection.
 struct Link {
     id: ConnectionId,
+    logon_times: LogonTimes,
     heartbeat_ms: u64,
     last_received_ms: u64,
     last_sent_ms: u64,
@@ -103,6 +112,10 @@ impl Session {
             is_replay_requested: false,
             link: None,
         }
+    }
+
+    pub fn get_logon_times(&self) -> Option<LogonTimes> {
+        self.link.as_ref().map(|link| link.logon_times)
     }
 
     pub fn restore_numbers(&mut self, numbers: SequenceNumbers) {

@@ -62,6 +62,33 @@ fn never_trade_a_failed_order_that_the_engine_resends_to_an_empty_disk() {
 }
 
 #[test]
+fn refuse_a_copy_from_before_the_start_that_is_read_seconds_after_it_was_sent() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let create_copy = |fixture: &Fixture, id| format!("{BOND_ORDER}|11={id}|43=Y|122={}", fixture.time.utc);
+    let earlier_copy = create_copy(&fixture, "A1");
+    fixture.advance_time(1_000);
+    fixture.log = Default::default();
+    fixture.restart_process();
+    fixture.run_until_idle();
+    fixture.advance_time(500);
+    let later_copy = create_copy(&fixture, "A2");
+    fixture.advance_time(500);
+    client.next_sequence = 4;
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "35=2|7=1|16=0"]);
+    fixture.send_numbered_message(&client, 1, "35=4|43=Y|123=Y|36=2");
+    let frames = [(2, earlier_copy), (3, later_copy)]
+        .map(|(sequence, copy)| create_frame(&fixture.add_header(&client, sequence, &copy)));
+
+    fixture.advance_time(3_000);
+    for (frame, patterns) in frames.into_iter().zip([&["150=8|103=8|11=A1", "35=1"][..], &["150=0|11=A2"]]) {
+        fixture.deliver_input(Input::Received(client.connection, frame));
+        fixture.expect_messages(&client, patterns);
+    }
+}
+
+#[test]
 fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
