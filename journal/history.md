@@ -59,7 +59,7 @@ The harder part was what *not* to restore.
 
 - A gateway resends its open orders at start. From a backup, it would have sent an order that it had since reported as
   finally failed, perhaps days later and without a limit price. The restore now marks those orders as out of attempts.
-- Old FIX sequence numbers would be reused for different messages, so the FIX log is left out.
+- Old FIX sequence numbers would be reused for different messages, so the FIX log was left out, [which lost reports](bug-restore-lost-fix-reports.md).
 - A settlement node's old votes show nothing that its peers do not, so they are left out and the node abstains as after a
   wipe.
 

@@ -31,8 +31,6 @@ fn list_excluded_paths(role: Role) -> &'static [&'static str] {
     match role {
         // Without its votes, a node abstains until it cannot repeat one. It fetches the latest proofs again.
         Role::Settlement => &["consensus", "blocks", "pending", "proofs/progress", "ledger/import"],
-        // Old sequence numbers would be used a second time, for other messages.
-        Role::Gateway => &["fix"],
         _ => &[],
     }
 }

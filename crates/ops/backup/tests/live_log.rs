@@ -127,6 +127,16 @@ fn copy_the_log_before_the_archive_that_receives_its_pruned_entries() {
 }
 
 #[test]
+fn copy_the_fix_log_of_a_gateway_after_its_own_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = NodeConfig { role: vireo_runtime::Role::Gateway, ..create_config(directory.path()) };
+    let log_paths = ["log", "fix"].map(Path::new);
+    log_paths.iter().for_each(|path| drop(Log::open(config.data_directory.join(path)).unwrap()));
+    let manifest = create_backup(&config, &directory.path().join("backup")).unwrap();
+    assert_eq!(Vec::from_iter(manifest.files.iter().map(|file| file.path.parent().unwrap())), log_paths);
+}
+
+#[test]
 fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
     for names in [&["share.json", "share.json.1", "share.json.12"][..], &["share.json.2"]] {
         let directory = tempfile::tempdir().unwrap();
