@@ -21,7 +21,7 @@ use crate::{
     peer::{DealerMask, RejectReason},
     quotas::{MAX_UNCOUNTED_RESPONSE_BYTES, VERIFICATION_COST, estimate_auction_bytes},
     repeats::Repeats,
-    requests::{DealerRequests, is_attempt_short, is_awaiting_recovery},
+    requests::{DealerRequests, find_earlier_deadline_ms, is_attempt_short, is_awaiting_recovery},
     store::Store,
 };
 
@@ -340,10 +340,11 @@ impl Auctioneer {
         if !tracked.wait.has_ended && tracked.wait.deadline_ms <= context.now_ms {
             self.requests.extend_wait(context, tracked);
         }
+        let deadline_ms =
+            tracked.wait.deadline_ms.min(find_earlier_deadline_ms(context, tracked).unwrap_or(u64::MAX));
         let is_overloaded =
-            tracked.wait.has_ended && self.requests.is_overloaded(context, &self.repeats, tracked);
-        let (entry, deadline_ms, mut omitted_responses) =
-            (tracked.entry.clone(), tracked.wait.deadline_ms, Vec::new());
+            deadline_ms <= context.now_ms && self.requests.is_overloaded(context, &self.repeats, tracked);
+        let (entry, mut omitted_responses) = (tracked.entry.clone(), Vec::new());
         for response in &entry.auction.responses {
             let dealer = response.get_dealer();
             if auction.responses.iter().any(|proposed| proposed.get_dealer() == dealer) {
@@ -414,6 +415,13 @@ impl Auctioneer {
         let (now_ms, mut closed_digests) = (context.now_ms, Vec::new());
         self.book.remove_expired(now_ms);
         while let Some(tracked) = self.book.pop_due_timer(now_ms) {
+            if tracked.completed_ms.is_none()
+                && tracked.wait.watch_ms.take_if(|watch_ms| *watch_ms <= now_ms).is_some()
+            {
+                let order_digest = tracked.entry.order_digest;
+                self.watch_missing_dealers(context, &order_digest);
+                continue;
+            }
             if tracked.completed_ms.is_none() && !tracked.wait.has_ended && tracked.wait.deadline_ms <= now_ms
             {
                 self.requests.extend_wait(context, tracked);
@@ -448,6 +456,20 @@ impl Auctioneer {
             }
         }
         closed_digests
+    }
+
+    /// Has the other members ask each dealer without a valid response, while their quote timeout still fits the attempt.
+    fn watch_missing_dealers(&mut self, context: &mut Context, order_digest: &Digest) {
+        let entry = self.book.get(order_digest).expect("the auction has a timer").entry.clone();
+        for response in &entry.auction.responses {
+            if !is_valid_response(&context.committee, &entry, response, &mut context.rng) {
+                self.exclude_dealer(context, order_digest, *response.get_dealer());
+            }
+        }
+        let tracked = self.book.get_mut(order_digest).expect("the auction has a timer");
+        let dealers = tracked.list_awaited_dealers(DealerMask::MAX).map(|(mask, _)| mask).sum();
+        self.requests.request_watch(context, tracked, dealers);
+        self.update_timer(context.now_ms, order_digest);
     }
 
     /// Sets the least time between two requests to one gateway, and between two checks of notes.

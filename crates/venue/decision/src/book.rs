@@ -53,6 +53,8 @@ pub(crate) struct ResponseWait {
     pub watched_dealers: DealerMask,
     /// The end of the quote timeout.
     pub timeout_ms: u64,
+    /// Under a long quote timeout, each earlier value of `asked_dealers` with its `timeout_ms`.
+    pub earlier_timeouts_ms: Vec<(DealerMask, u64)>,
     /// `timeout_ms` with its extensions so far.
     pub deadline_ms: u64,
     /// Whether the deadline has passed without an extension, so that a response is late.
@@ -61,6 +63,8 @@ pub(crate) struct ResponseWait {
     pub was_denied_extension: bool,
     /// Whether the other members ask from the start, since the attempt has no time for their quote timeout after this one.
     pub is_watched_from_start: bool,
+    /// When a coordinator has the other members ask the missing dealers, if a long quote timeout requires that before its end.
+    pub watch_ms: Option<u64>,
     /// The end of the other members' quote timeout for `watched_dealers`.
     pub peer_timeout_ms: u64,
 }
@@ -137,10 +141,10 @@ impl TrackedAuction {
         }
     }
 
-    /// Returns when the auction closes, or when its wait for responses is extended or ends.
+    /// Returns when the auction closes, or when its wait for responses is watched, extended or ends.
     pub fn get_due_ms(&self) -> u64 {
         match self.completed_ms {
-            None if !self.wait.has_ended => self.wait.deadline_ms,
+            None if !self.wait.has_ended => self.wait.watch_ms.unwrap_or(self.wait.deadline_ms),
             Some(completed_ms)
                 if self.funding == FundingState::Confirmed && self.entry.auction.has_winner() =>
             {

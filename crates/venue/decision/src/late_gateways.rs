@@ -22,7 +22,7 @@ const MAX_HEARTBEAT_AGE_MS: u64 = 5 * vireo_market::messages::HEARTBEAT_INTERVAL
 /// An answer that arrives this long after the quote timeout shows a backlog for the next [`BACKLOG_WINDOW_MS`].
 const MIN_BACKLOG_MS: u64 = 500;
 const BACKLOG_WINDOW_MS: u64 = 5_000;
-/// A token is a millisecond in which a dealer's gateway extends any number of one client gateway's auctions.
+/// A token is a millisecond in which a dealer extends any number of one client gateway's auctions.
 const EXTENSION_BUDGET: Budget = Budget { capacity: 60_000, period_ms: 300_000 };
 /// A token is one repeated request, so the repeats do not grow with a gateway's backlog.
 const REPEAT_BUDGET: Budget = Budget { capacity: 64, period_ms: 4_000 };
@@ -44,9 +44,10 @@ struct Outage {
 pub(crate) struct LateGateways {
     /// By dealer gateway and client gateway, when a response first was overdue since the former's last message.
     silent_since_ms: HashMap<PublicKey, HashMap<PublicKey, u64>>,
-    /// The time up to which each pair's extensions have been charged.
-    charged_until_ms: HashMap<GatewayPair, u64>,
-    extension_budgets: Budgets<GatewayPair>,
+    /// By dealer and client gateway, the time up to which extensions have been charged.
+    charged_until_ms: HashMap<(PublicKey, PublicKey), u64>,
+    /// By dealer and client gateway, since one dealer's program can delay its gateway's timeouts.
+    extension_budgets: Budgets<(PublicKey, PublicKey)>,
     repeat_budgets: Budgets<PublicKey>,
     /// The latest heartbeat of each gateway that has not disconnected since.
     heartbeat_times_ms: HashMap<PublicKey, u64>,
@@ -102,8 +103,14 @@ impl LateGateways {
         clients.and_then(|clients| clients.get(&pair.client_gateway)).map_or(0, |since_ms| now_ms - since_ms)
     }
 
-    /// Returns whether an auction whose response is `overdue_ms` late is extended by another step.
-    pub fn grant_extension(&mut self, now_ms: u64, pair: GatewayPair, overdue_ms: u64) -> bool {
+    /// Returns whether an auction whose response of `dealer` is `overdue_ms` late is extended by another step.
+    pub fn grant_extension(
+        &mut self,
+        now_ms: u64,
+        pair: GatewayPair,
+        dealer: PublicKey,
+        overdue_ms: u64,
+    ) -> bool {
         let clients = self.silent_since_ms.entry(pair.dealer_gateway).or_default();
         if now_ms >= *clients.entry(pair.client_gateway).or_insert(now_ms) + MAX_SILENCE_MS {
             return false;
@@ -111,10 +118,11 @@ impl LateGateways {
         if overdue_ms < EXTENSION_STEP_MS || self.is_overloaded(now_ms, &pair) {
             return true;
         }
+        let key = (dealer, pair.client_gateway);
         let (charged_until_ms, end_ms) =
-            (self.charged_until_ms.entry(pair).or_default(), now_ms + EXTENSION_STEP_MS);
+            (self.charged_until_ms.entry(key).or_default(), now_ms + EXTENSION_STEP_MS);
         let cost_ms = end_ms - now_ms.max(*charged_until_ms);
-        let is_granted = self.extension_budgets.try_spend_tokens(now_ms, pair, EXTENSION_BUDGET, cost_ms);
+        let is_granted = self.extension_budgets.try_spend_tokens(now_ms, key, EXTENSION_BUDGET, cost_ms);
         if is_granted {
             *charged_until_ms = end_ms;
         }
@@ -155,6 +163,8 @@ impl LateGateways {
 mod tests {
     use super::*;
 
+    const DEALER: PublicKey = PublicKey([9; 32]);
+
     fn create_pair(client: u8) -> GatewayPair {
         GatewayPair { dealer_gateway: PublicKey([0; 32]), client_gateway: PublicKey([client; 32]) }
     }
@@ -163,11 +173,11 @@ mod tests {
     fn stop_waiting_for_a_silent_gateway_until_it_responds() {
         let (mut gateways, pair) = (LateGateways::default(), create_pair(1));
 
-        assert!(gateways.grant_extension(0, pair, 0));
-        assert!(!gateways.grant_extension(MAX_SILENCE_MS, pair, 0));
-        assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), 0));
+        assert!(gateways.grant_extension(0, pair, DEALER, 0));
+        assert!(!gateways.grant_extension(MAX_SILENCE_MS, pair, DEALER, 0));
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), DEALER, 0));
         gateways.record_response(&pair.dealer_gateway);
-        assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, 0));
+        assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, DEALER, 0));
     }
 
     #[test]
@@ -176,7 +186,7 @@ mod tests {
         let mut count_granted_steps = |steps: std::ops::Range<u64>| {
             let is_granted = |step: &u64| {
                 gateways.record_response(&pair.dealer_gateway);
-                gateways.grant_extension(step * EXTENSION_STEP_MS, pair, EXTENSION_STEP_MS)
+                gateways.grant_extension(step * EXTENSION_STEP_MS, pair, DEALER, EXTENSION_STEP_MS)
             };
             steps.filter(is_granted).count()
         };

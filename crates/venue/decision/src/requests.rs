@@ -19,6 +19,8 @@ use crate::{
 
 /// How long after a member's restart a silent gateway may still be recovering from the same outage.
 const RECOVERY_WINDOW_MS: u64 = 15_000;
+/// The latest start of the signers' quote timeout that ends within the coordinator's longest wait.
+const WATCH_DELAY_MS: u64 = MAX_EXTENSION_MS - EXTENSION_STEP_MS;
 
 #[derive(Default)]
 pub(crate) struct DealerRequests {
@@ -57,6 +59,16 @@ pub(crate) fn is_attempt_short(context: &Context, tracked: &TrackedAuction) -> b
     compute_spare_ms(context, tracked) < 2 * (context.committee.market.quote_timeout_ms + EXTENSION_STEP_MS)
 }
 
+/// Returns the latest end of the wait for the missing responses, if their dealers were asked before `wait.timeout_ms` last moved.
+///
+/// A member that becomes a backup asks the other dealers too, and a second long quote timeout would outlast the attempt.
+pub(crate) fn find_earlier_deadline_ms(context: &Context, tracked: &TrackedAuction) -> Option<u64> {
+    let (_, timeout_ms) = (tracked.wait.earlier_timeouts_ms.iter())
+        .find(|(dealers, _)| tracked.list_awaited_dealers(!dealers).next().is_none())?;
+    let reserve_ms = context.now_ms + compute_spare_ms(context, tracked);
+    Some(reserve_ms.clamp(timeout_ms + TRANSIT_MS, timeout_ms + MAX_EXTENSION_MS))
+}
+
 /// Returns whether this member must not close the auction, because a missing response may be due to the outage that
 /// restarted it. A member that has not restarted closes it as a backup. See `journal/gateway-restarts.md`.
 pub(crate) fn is_awaiting_recovery(context: &Context, tracked: &TrackedAuction) -> bool {
@@ -83,8 +95,14 @@ impl DealerRequests {
             };
         }
         if new_dealers != 0 {
+            let is_coordinator = tracked.get_state() == AuctionState::Collecting;
+            let is_timeout_long = context.committee.market.quote_timeout_ms > WATCH_DELAY_MS;
             let wait = &mut tracked.wait;
+            if is_timeout_long && wait.asked_dealers != 0 {
+                wait.earlier_timeouts_ms.push((wait.asked_dealers, wait.timeout_ms));
+            }
             (wait.timeout_ms, wait.deadline_ms, wait.has_ended) = (timeout_ms, timeout_ms, false);
+            wait.watch_ms = (is_timeout_long && is_coordinator).then_some(context.now_ms + WATCH_DELAY_MS);
             wait.asked_dealers |= new_dealers;
             self.queue_requests(context, tracked, new_dealers);
             self.request_watch(context, tracked, watched_dealers);
@@ -106,8 +124,9 @@ impl DealerRequests {
             let is_watched = is_end_near || (is_repeated && !self.gateways.is_responding(now_ms, &pair));
             repeated_dealers |= if is_repeated { mask } else { 0 };
             watched_dealers |= if is_watched { mask } else { 0 };
+            let dealer = tracked.get_order().terms.dealers[mask.trailing_zeros() as usize];
             is_granted |=
-                step_ms > 0 && self.gateways.grant_extension(now_ms, pair, now_ms - wait.timeout_ms);
+                step_ms > 0 && self.gateways.grant_extension(now_ms, pair, dealer, now_ms - wait.timeout_ms);
         }
         self.request_watch(context, tracked, watched_dealers);
         (tracked.wait.has_ended, tracked.wait.was_denied_extension) =

@@ -136,9 +136,19 @@ impl Fixture {
         Self::from_genesis(seed, create_genesis_spec(parameters), has_instruction_nodes)
     }
 
-    pub fn from_genesis(
+    pub fn with_quote_timeout(seed: u64, quote_timeout_ms: u64) -> Self {
+        let market = vireo_market::MarketSpec { quote_timeout_ms, ..create_market_spec() };
+        Self::from_specs(seed, create_genesis_spec(Parameters::default()), market, true)
+    }
+
+    pub fn from_genesis(seed: u64, spec: vireo_protocol::GenesisSpec, has_instruction_nodes: bool) -> Self {
+        Self::from_specs(seed, spec, create_market_spec(), has_instruction_nodes)
+    }
+
+    fn from_specs(
         seed: u64,
         mut spec: vireo_protocol::GenesisSpec,
+        market: vireo_market::MarketSpec,
         has_instruction_nodes: bool,
     ) -> Self {
         let mut key_shares = Vec::new();
@@ -149,7 +159,9 @@ impl Fixture {
             venue.instruction_key = shares[0].get_group_key();
             key_shares.extend(venue.instruction_nodes.into_iter().zip(shares));
         }
-        let (network, committee) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
+        let market = Arc::new(market.try_into().unwrap());
+        let network = TestNetwork { market, ..TestNetwork::new(spec.clone()) };
+        let committee = MemoryCommittee::new(spec);
         let api_key = derive_test_key("api");
         let mut simulation = Simulation::new(seed);
         simulation.take_recorded_messages(Channel::DecisionPeer);

@@ -160,6 +160,52 @@ fn wait_only_once_for_a_silent_gateway() {
     assert!(latencies_ms[0] < 4_500 && latencies_ms[1].max(latencies_ms[2]) < 1_300, "{latencies_ms:?}");
 }
 
+/// Checks that an order at `dealers` trades in its first attempt, at most 3 s after the quote timeout.
+fn check_first_attempt_trades(fixture: &mut Fixture, dealers: &[&str]) {
+    let (quote_timeout_ms, order) =
+        (fixture.network.market.quote_timeout_ms, create_order("a", MILLION, Mode::Proven));
+    fixture.start_order(&NewOrder { dealers: dealers.iter().copied().map(parse_member).collect(), ..order });
+
+    fixture.run_for(quote_timeout_ms + 3_500);
+
+    let request_count =
+        list_asked_dealers(fixture).into_iter().filter(|dealer| *dealer == DEALERS[0]).count();
+    assert_eq!((fixture.count_trades(), request_count), (1, 1), "quote_timeout_ms {quote_timeout_ms}");
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
+#[test]
+fn trade_in_the_first_attempt_beside_a_stopped_gateway_at_any_quote_timeout() {
+    for quote_timeout_ms in [2_700, 2_900, 4_000, 6_000, 10_000, 30_000] {
+        let mut fixture = Fixture::with_quote_timeout(4, quote_timeout_ms).fund_members();
+        fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+
+        check_first_attempt_trades(&mut fixture, &DEALERS);
+    }
+}
+
+#[test]
+fn trade_in_the_first_attempt_beside_a_forged_quote_under_a_long_quote_timeout() {
+    let mut fixture = Fixture::with_quote_timeout(4, 10_000).fund_members();
+    let signature = derive_test_keys(DEALERS[1]).signing_key.sign(&vireo_crypto::Digest([0; 32]));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let (true, Ok(ToVenue::Responses(mut responses))) =
+            (*sender == get_gateway(DEALERS[1]), envelope.decode())
+        {
+            for (_, response) in &mut responses {
+                if let vireo_market::Response::Quote(quote) = response {
+                    quote.authorization.signature = signature;
+                }
+            }
+            *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
+        }
+        true
+    });
+
+    // The gateway of `dealer-2` never responds, so the coordinator proposes the auction only after its wait.
+    check_first_attempt_trades(&mut fixture, &[DEALERS[0], DEALERS[1], "dealer-2"]);
+}
+
 #[test]
 fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();

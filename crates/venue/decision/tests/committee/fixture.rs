@@ -125,12 +125,18 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(seed: u64) -> Self {
+        Self::with_market(seed, vireo_prover::testing::create_market_spec())
+    }
+
+    pub fn with_market(seed: u64, market: vireo_market::MarketSpec) -> Self {
         let spec = create_genesis_spec(Parameters {
             challenge_window_ms: CHALLENGE_WINDOW_MS,
             response_window_ms: RESPONSE_WINDOW_MS,
             ..Parameters::default()
         });
-        let (network, ledger) = (TestNetwork::new(spec.clone()), MemoryCommittee::new(spec));
+        let market = Arc::new(market.try_into().expect("the market is valid"));
+        let network = TestNetwork { market, ..TestNetwork::new(spec.clone()) };
+        let ledger = MemoryCommittee::new(spec);
         let mut simulation = Simulation::new(seed);
         simulation.take_recorded_messages(Channel::DecisionPeer);
         for key in network.configuration.settlement_nodes {

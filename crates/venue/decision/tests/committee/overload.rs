@@ -46,3 +46,27 @@ fn certify_every_order_while_one_gateway_has_a_backlog() {
     assert!(fixture.orders.values().all(|order| order.notice.is_some()));
     assert!(count_incomplete_auctions(&fixture) > 0);
 }
+
+#[test]
+fn wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget() {
+    let mut market = vireo_prover::testing::create_market_spec();
+    let hung_dealer = market.members.iter_mut().find(|member| member.id.as_str() == "dealer-0").unwrap();
+    hung_dealer.gateway = get_gateway_key("dealer-1");
+    let mut fixture = Fixture::with_market(1, market);
+    let mut submit_order = |late_dealer: &str, backlog_ms: u64| {
+        let order_id = fixture.prepare_order();
+        fixture.network.expiry_ms += 2_000;
+        let auction = fixture.network.create_bond_auction(&order_id);
+        let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+        fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
+            [(derive_test_key(late_dealer), backlog_ms)].into();
+        fixture.run_for(1_000);
+        order_digest
+    };
+    (0..100).for_each(|_| _ = submit_order("dealer-0", DEAD_GATEWAY_MS));
+
+    let order_digest = submit_order("dealer-1", 3_500);
+    fixture.wait_for_outcomes(5_000);
+
+    fixture.assert_best_quote_won(order_digest);
+}

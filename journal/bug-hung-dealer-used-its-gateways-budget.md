@@ -1,0 +1,13 @@
+# A hung dealer program used up the waiting budget of its gateway's other dealers
+
+**Found by** an independent model tester, as a suspicion. A model developer reproduced it on virtual time.
+
+**Symptom.** After 100 s in which one dealer's responses were missing, a worse quote won although another dealer of the same gateway was only 2.5 s late.
+
+**Cause.** A venue kept one budget of 60 s for each pair of gateways. A gateway signs a timeout only after a round trip to the dealer's program, so a program that stalls again and again spends it.
+
+**Fix.** The budget is for each dealer and client's gateway.
+
+**Cost.** A modified gateway that hosts several dealers has a budget for each, as separate gateways would.
+
+**Test.** `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget`.
