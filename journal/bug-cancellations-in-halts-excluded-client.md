@@ -4,14 +4,15 @@
 
 **Cause.** A gateway revokes a cancelled order's match that is not on the ledger after 1.5 s. The dealer counted the resulting refusal, although the client had caused no delay.
 
-**Fix.** A refusal of the client's notes counts only within 1.5 s of the match's notice.
+**Fix.** A refusal of the client's notes is excused if it comes over 1.5 s after the match's notice, and ledger time has fallen further behind wall time since that notice.
 
-**Rejected.** Not revoking during a halt would let a cancelled order trade after it.
+**Rejected.** Not revoking during a halt would let a cancelled order trade after it. Not revoking a match on a running ledger would let a cancelled order trade for seconds at a slow venue.
 
-**Cost.** While matches take over 1.5 s to reach the ledger, a modified client can fail them without a penalty. The limit on its comparisons with a dealer's holding still applies.
+**A free option.** The first fix excused every refusal after 1.5 s. A model review showed that any client could then fail each match of a slow venue by cancelling it, and it was argued that a dealer cannot
+tell this from a halt. It can: the certified headers show a halt, which no client and no venue can cause.
 
-**No fix keeps both properties.** That client needs no modification: it cancels each order after its match, exactly as an honest one does during a halt, so a dealer sees the same messages from both.
-Counting those refusals excludes the honest client, which was the bug, and an order that expires on a slow ledger is revoked in the same way. Not revoking lets every cancelled match trade.
-The notice of a match is sealed, so the client does not see the price that it gives up. `exclude_a_client_that_revokes_every_slow_match` is expected to fail.
+**Cost.** A client that cancels matched orders at a slow venue, or on an overloaded ledger that still makes blocks, is treated like one that spends its notes. A dealer declines it for 30 s after six such bursts
+without trades between them, or after three if they have not traded since that dealer's gateway started. The option remains in a halt, and while blocks are over 1 s apart. The notice of a match is sealed, so the client
+does not see the price that it gives up.
 
-**Test.** `keep_quoting_to_a_client_that_cancels_its_matches_during_halts` in `spoiled_attempts/penalties.rs`.
+**Tests.** `keep_quoting_to_a_client_that_cancels_its_matches_during_halts`, `keep_quoting_to_a_trading_client_that_cancels_five_slow_matches` and `exclude_a_client_that_revokes_every_slow_match` in `spoiled_attempts/penalties.rs`.

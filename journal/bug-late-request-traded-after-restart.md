@@ -32,6 +32,9 @@ In a halt without a quorum neither works: no node stores the bound, and clients'
 shows them every decline or delays each by a second.
 Treating every new holder of the lease as outdated was built too. It closes this case, but each restart is a new holder: four tests then lost the best quote or the order to an ordinary restart, among them
 `keep_the_best_quote_while_its_gateway_restarts`. That is worse, and was dropped.
+It was built again once a withheld request got no response, so that its auction is repeated. A default order then keeps its best quote, but one with a lifetime of 4 s traded at a worse price after an ordinary restart
+(`show_an_open_request_with_a_short_lifetime_after_an_ordinary_restart`), so it was dropped again.
+No design has both properties with an immediate decline. The copy and the nodes' registers are the same as if the gateway had crashed just before the request arrived, and the dealer must be asked in that run.
 
 **A paused gateway.** An answer that a gateway reads after a pause may have been sent in time, or not. Both look the same to it, and the first must
 [keep its auction](late-quotes.md). So a dealer that pauses its own gateway gains what a modified one can: up to 3 s, within the venue's budget for late gateways.

@@ -83,8 +83,8 @@ struct Answer {
     has_traded: bool,
     /// Whether a decision node has reported the quote as the winner.
     is_matched: bool,
-    /// When the first such report arrived.
-    matched_ms: Option<u64>,
+    /// When the first such report arrived, and [`Context::get_ledger_lag_ms`] then.
+    first_match: Option<(u64, u64)>,
     /// Whether the quote has lost or the ledger has refused it, so that it is sent nowhere again.
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.

@@ -125,7 +125,7 @@ impl Dealers {
             && answer.find_reports(sender.venue).is_some()
         {
             answer.is_matched = true;
-            answer.matched_ms.get_or_insert(context.now_ms);
+            answer.first_match.get_or_insert((context.now_ms, context.get_ledger_lag_ms()));
             let node = (sender.venue, sender.index);
             if answer.trade_digests.iter().all(|(other, _)| *other != node) {
                 answer.trade_digests.push((node, trade_digest));
@@ -278,12 +278,15 @@ impl Dealers {
             {
                 continue;
             }
-            // A correct client's cancellation revokes a match that a halt or a leader has kept off the ledger for this long.
-            let is_overdue = (self.find_answer(&digest, dealer).and_then(|answer| answer.matched_ms))
-                .is_some_and(|matched_ms| context.now_ms >= matched_ms + MATCH_GRACE_MS);
+            // A correct client's cancellation revokes a match that is off the ledger for this long. That is excused only in
+            // a halt, since each slow match would otherwise be a free option.
+            let is_halted = (self.find_answer(&digest, dealer).and_then(|answer| answer.first_match))
+                .is_some_and(|(matched_ms, lag_ms)| {
+                    context.now_ms >= matched_ms + MATCH_GRACE_MS && context.get_ledger_lag_ms() > lag_ms
+                });
             let (pair, open) = (self.get_pair(&digest, dealer), &self.requests[&digest]);
             match refusal {
-                Refusal::InputSpent if !is_overdue => self.client_limits.record_refusal(context.now_ms, pair),
+                Refusal::InputSpent if !is_halted => self.client_limits.record_refusal(context.now_ms, pair),
                 Refusal::DealerInputSpent => self.record_collision(context, &digest, dealer),
                 Refusal::DuplicateNullifier => {
                     let expiry_ms = open.request.authorization.body.expiry_ms;

@@ -343,7 +343,7 @@ impl Dealers {
                 response: None,
                 has_traded: false,
                 is_matched: false,
-                matched_ms: None,
+                first_match: None,
                 is_withdrawn: false,
                 may_have_earlier_quote,
                 is_withheld: false,

@@ -262,6 +262,21 @@ fn sign_no_quote_for_a_declined_request_on_a_copy_of_the_disk_from_just_before_t
 }
 
 #[test]
+fn show_an_open_request_with_a_short_lifetime_after_an_ordinary_restart() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.simulation.crash_node(get_gateway(DEALER));
+    let order = NewOrder { lifetime_ms: Some(4_000), ..create_order("a", MILLION, Mode::Proven) };
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(200);
+
+    fixture.simulation.restart_node(get_gateway(DEALER));
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.start_call(DEALER, Call::PollEvents(poll));
+
+    fixture.wait_for_settlement("a", DEALER);
+}
+
+#[test]
 #[should_panic(expected = "the pause extends the quote timeout")]
 fn refuse_a_quote_that_is_sent_after_the_timeout_to_a_paused_gateway() {
     let mut fixture = Fixture::new_funded(2);

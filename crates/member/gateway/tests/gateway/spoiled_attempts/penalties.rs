@@ -304,22 +304,39 @@ fn keep_quoting_to_a_client_that_cancels_its_matches_during_halts() {
     check_best_quote_wins(&mut fixture);
 }
 
+/// Cancels an order whose match, if it has one, takes over 2 s to reach a running ledger.
+fn cancel_slow_match(fixture: &mut Fixture, index: u32) {
+    fixture.is_instructing = false;
+    fixture.submit_order(&create_order(&index.to_string(), MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(300);
+    fixture.cancel_order(&index.to_string()).unwrap();
+    fixture.run_for(2_000);
+    if let Some((venue, auction)) = fixture.auctions.pop() {
+        let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
+        fixture.submit_batch(batch);
+    }
+    fixture.run_for(500);
+    fixture.is_instructing = true;
+}
+
 #[test]
-#[should_panic(expected = "the dealer still quotes to the client")]
+fn keep_quoting_to_a_trading_client_that_cancels_five_slow_matches() {
+    let mut fixture = Fixture::new_funded(4);
+    fixture.submit_order(&create_order("first", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("first", DEALERS[1]);
+    fixture.run_for(2_000);
+
+    (0..5).for_each(|index| cancel_slow_match(&mut fixture, index));
+
+    assert_eq!(fixture.count_refusals(), 5);
+    check_best_quote_wins(&mut fixture);
+}
+
+#[test]
 fn exclude_a_client_that_revokes_every_slow_match() {
     let mut fixture = Fixture::new_funded(4);
-    fixture.is_instructing = false;
-    for index in 0..8 {
-        fixture.submit_order(&create_order(&index.to_string(), MILLION, Mode::Proven)).unwrap();
-        fixture.run_for(300);
-        fixture.cancel_order(&index.to_string()).unwrap();
-        fixture.run_for(2_000);
-        if let Some((venue, auction)) = fixture.auctions.pop() {
-            let batch = fixture.network.create_batch_draft(venue, &[auction], Mode::Proven).0;
-            fixture.submit_batch(batch);
-        }
-        fixture.run_for(500);
-    }
+
+    (0..8).for_each(|index| cancel_slow_match(&mut fixture, index));
 
     assert!(fixture.count_refusals() >= 3);
     assert!(fixture.count_refusals() < 8, "the dealer still quotes to the client");
