@@ -11,6 +11,9 @@ and made a damaged log a remark. Any slow node excused a better quote, and any g
 also records a request whose answer is pending at its end, which would otherwise look unasked. The sold-out run of `47127f6` now has
 16 violations in 40 orders, and its control has none.
 
+Slow nodes at first still excused an order that took the quote timeout plus 3 s. A venue now repeats an auction that lacks a running gateway, so they excuse no missed quote
+(`catch_a_better_quote_beside_slow_nodes_although_the_order_outlasted_the_longest_wait`).
+
 **Not covered.** A client whose opening balance may not cover its orders. [A later fix](bug-checker-excused-later-attempts.md) covers market changes and refused matches.
 
 **Cost.** None for the product. The time of a check was not measured.

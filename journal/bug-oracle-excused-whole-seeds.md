@@ -10,6 +10,16 @@ concurrent fault or a lying node. Seeds 0 to 599 pass.
 
 Later fixes narrowed the excuses for [lossy links and partitions](bug-checker-excused-later-attempts.md), and removed that for [a changed failure](bug-state-lost-with-the-disk.md).
 
+**What was still looser than the first oracle.** A log of every excuse in about 1,600 seeds showed that no order with the default lifetime expired, and that one missed its best quote only
+if the deciding attempt took over 4 s, or a lossy link had caused a signed timeout. The rules now follow that.
+
+| Finding | Was excused by | Is excused by |
+| --- | --- | --- |
+| An order with the default lifetime expires | A possible halt of any length, or any restart of its gateway | An older disk of its gateway, or an outage beyond the promised quote timeout plus 3 s |
+| A short-lived order expires | Any fault, or any faulty node, even one that tells no lie | A fault other than the issuer's, or a lie that delays. One lying coordinator or prover can use up a lifetime of 3 s, and the first oracle had no such orders. |
+| A better quote is missed | Any fault of that dealer's gateway. The times and timeouts of all attempts counted. | That fault only if the deciding attempt outlasted the quote timeout. Only that attempt's time and timeout count. |
+| A repeated order conflicts with its own terms | Any forged trade and a lost disk | Only a forged trade without the memo's salt. The terms are then on no disk and on the ledger only as commitments, so no gateway can compare them. |
+
 **Cost.** None for the product.
 
 **Test.** `keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior` runs the narrower rules. No test fails without them.

@@ -221,7 +221,7 @@ impl<'a> AuctionAudit<'a> {
         };
         is_in_auction
             && !self.is_refused(nullifier, order, quote)
-            && !self.observations.can_lose_quote(quote.dealer, venue, open_ms, timeout_ms)
+            && !self.observations.can_lose_quote(quote.dealer, venue, open_ms)
     }
 
     pub fn finish(self) {

@@ -51,21 +51,14 @@ impl Observations {
     }
 
     /// Returns whether a fault in `interval_ms` could keep a quote of `dealer` from the correct members of `venue`.
-    ///
-    /// Slow nodes can do so only if `interval_ms` is long enough for the venue's whole wait.
     pub fn can_lose_quote(
         &self,
         dealer: Fingerprint,
         venue: VenueId,
         interval_ms: &RangeInclusive<u64>,
-        quote_timeout_ms: u64,
     ) -> bool {
         let gateway = self.faulty_gateways.get(&dealer);
-        let has_waited = covers_longest_wait(interval_ms, quote_timeout_ms);
-        let faults: Vec<_> = self
-            .list_delaying_faults(interval_ms)
-            .filter(|fault| has_waited || fault.action != FaultAction::Slow)
-            .collect();
+        let faults: Vec<_> = self.list_outages(interval_ms).collect();
         faults.iter().any(|fault| gateway.is_some_and(|name| fault.nodes.contains(name)))
             || exceeds_fault_bound(venue, &faults)
     }
@@ -81,9 +74,9 @@ impl Observations {
         self.stream_resets.iter().any(|(name, time_us)| {
             self.faulty_gateways.get(&dealer) == Some(name)
                 && reset_ms.contains(&self.compute_unix_ms(*time_us))
-        }) || (0..).zip(&context.configuration.venues).any(|(venue, _)| {
-            self.can_lose_quote(dealer, venue, interval_ms, context.market.quote_timeout_ms)
-        })
+        }) || (0..)
+            .zip(&context.configuration.venues)
+            .any(|(venue, _)| self.can_lose_quote(dealer, venue, interval_ms))
     }
 
     /// Returns whether faults in `interval_ms` affect the gateway of `client`, or a committee beyond its fault bound.
@@ -115,13 +108,10 @@ impl Observations {
         exceeds_fault_bound(venue, &self.list_outages(interval_ms).filter(is_data_loss).collect::<Vec<_>>())
     }
 
-    /// A slow node can miss a quote timeout, but must still act within a challenge or response window.
+    /// A slow node must not change an auction's winner, and must still act within a challenge or response window.
     fn list_outages(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
-        self.list_delaying_faults(interval_ms).filter(|fault| fault.action != FaultAction::Slow)
-    }
-
-    fn list_delaying_faults(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {
-        self.list_faults(interval_ms).filter(|fault| fault.action != FaultAction::ClockSkew)
+        self.list_faults(interval_ms)
+            .filter(|fault| !matches!(fault.action, FaultAction::ClockSkew | FaultAction::Slow))
     }
 
     fn list_faults(&self, interval_ms: &RangeInclusive<u64>) -> impl Iterator<Item = &Fault> {

@@ -144,7 +144,6 @@ fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
         ("decision-1", 7, Verdict::Violated),
         ("settlement", 5, Verdict::Violated),
     ] {
-        // The order trades before the venue's wait for a slow node could have ended.
         for (action, verdict) in [(FaultAction::Pause, verdict), (FaultAction::Slow, Verdict::Violated)] {
             let (mut output, _) = create_output_with_better_quote(400);
             let nodes = (0..count).map(|index| format!("{committee}-{index}")).collect();
@@ -159,6 +158,18 @@ fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
             );
         }
     }
+}
+
+#[test]
+fn catch_a_better_quote_beside_slow_nodes_although_the_order_outlasted_the_longest_wait() {
+    let (mut output, _) = create_output_with_better_quote(400);
+    for entry in output.history.iter_mut().filter(|entry| entry.time_us > 400_000) {
+        entry.time_us += 5_000_000;
+    }
+    let (action, nodes) = (FaultAction::Slow, (0..7).map(|index| format!("decision-0-{index}")).collect());
+    output.insert_record(100, HistoryRecord::FaultStarted { fault_index: 0, action, nodes, offset_ms: None });
+
+    assert_violation(&output.check_files(), P12, "a better quote in time");
 }
 
 #[test]

@@ -1,16 +1,17 @@
 //! Which faults of the plan reached an order, and so can explain a missed quote or an expiry.
 
-use std::collections::BTreeSet;
-
+use vireo_crypto::Digest;
 use vireo_market::messages::MAX_EXTENSION_MS;
-use vireo_protocol::limits::SETTLEMENT_FAULT_BOUND;
 
 use super::Oracle;
 use crate::{
-    directory::{DIRECTORY, get_key, get_member},
-    plan::{Fault, FaultKind},
+    directory::{DIRECTORY, ISSUER, get_key, get_member},
+    plan::{ByzantineBehavior, Fault, FaultKind},
     workload::{PlannedOrder, RECOVERY_MS},
 };
+
+/// An open order survives an outage of its gateway that exceeds the quote timeout by this much.
+const MAX_RESTART_MARGIN_MS: u64 = 3_000;
 
 fn affects_gateway(fault: &Fault, member: &str) -> bool {
     fault.nodes.iter().any(|node| get_key(node) == get_member(member).gateway)
@@ -32,43 +33,51 @@ impl Oracle {
         })
     }
 
-    /// Returns whether a fault of the links or of the gateway of `dealer` could keep its quote out of the auction.
-    pub(super) fn can_lose_quote(&self, dealer: &str, planned: &PlannedOrder) -> bool {
-        let (open_ms, timeout_ms) =
-            (self.get_end_ms(planned).saturating_sub(planned.time_ms), DIRECTORY.market.quote_timeout_ms);
+    /// Returns whether a fault of the links or of the gateway of `dealer` could keep its quote out of the auction of the
+    /// attempt `digest`.
+    pub(super) fn can_lose_quote(&self, dealer: &str, planned: &PlannedOrder, digest: &Digest) -> bool {
+        let attempts = &self.attempts[&planned.order.order_id];
+        let (_, sent_ms) = attempts.iter().find(|(other, _)| other == digest).expect("the attempt was sent");
+        let open_ms = (self.trading_start_ms + self.get_end_ms(planned)).saturating_sub(*sent_ms);
+        let timeout_ms = DIRECTORY.market.quote_timeout_ms;
         // The link between a dealer's program and its gateway is lossy too.
-        let has_timeout = self.notes.has_signed_timeout(&planned.order.order_id, &get_key(dealer));
+        let has_timeout = self.notes.has_signed_timeout(digest, &get_key(dealer));
         // A short lifetime leaves no time for the wait.
         let extension_ms = if planned.order.lifetime_ms.is_some() { 0 } else { MAX_EXTENSION_MS };
         self.list_concurrent_faults(planned).any(|fault| {
-            // A venue waits for a delayed response. Only after a partition can it treat a gateway as silent.
+            // A venue waits for a delayed response, unless an outage has made it treat the gateway as silent.
             (fault.kind == FaultKind::LossyNetwork && (has_timeout || open_ms >= timeout_ms + extension_ms))
-                || (fault.kind == FaultKind::Partition && open_ms >= timeout_ms)
-                || affects_gateway(fault, dealer)
+                || ((fault.kind == FaultKind::Partition || affects_gateway(fault, dealer))
+                    && open_ms >= timeout_ms)
         })
     }
 
-    /// Returns whether `planned` could lose a short lifetime to any fault or lying node, the default one to a halt,
-    /// or its lease to a restart.
+    /// Returns whether `planned` could lose a short lifetime to a delay, or its lease to a fault of its gateway.
     pub(super) fn can_expire(&self, planned: &PlannedOrder) -> bool {
-        let mut faults = self.list_concurrent_faults(planned);
+        use ByzantineBehavior::*;
         if planned.order.lifetime_ms.is_some() {
-            return faults.next().is_some()
-                || !self.plan.lying_nodes.is_empty()
-                || self.plan.venue_behaviors.iter().any(|behaviors| !behaviors.is_empty());
+            let mut behaviors = self.plan.venue_behaviors.iter().flatten().chain(&self.plan.behaviors);
+            return self.list_concurrent_faults(planned).any(|fault| fault.nodes != [ISSUER])
+                || behaviors.any(|behavior| {
+                    matches!(
+                        behavior,
+                        EquivocatingLeader
+                            | Censorship
+                            | ClockSkew
+                            | StaleRead
+                            | IncompleteRead
+                            | ForgedRead
+                            | HiddenBestQuote
+                            | WithheldCertificate
+                            | BadProof
+                            | LeaderOnlySubmission
+                    )
+                });
         }
-        faults.any(|fault| {
-            let is_restart = matches!(fault.kind, FaultKind::Crash | FaultKind::Wipe | FaultKind::Rollback);
-            (is_restart && affects_gateway(fault, planned.client))
-                || self.can_halt_ledger(fault.period_ms.start)
-        })
-    }
-
-    /// Returns whether more settlement nodes than the fault bound lie or have a fault at `time_ms`.
-    fn can_halt_ledger(&self, time_ms: u64) -> bool {
-        let faults = self.plan.faults.iter().filter(|fault| fault.period_ms.contains(&time_ms));
-        let nodes = faults.flat_map(|fault| &fault.nodes).chain(&self.plan.lying_nodes);
-        nodes.filter(|name| name.starts_with("settlement-")).collect::<BTreeSet<_>>().len()
-            > SETTLEMENT_FAULT_BOUND
+        let list_faults =
+            || self.list_concurrent_faults(planned).filter(|fault| affects_gateway(fault, planned.client));
+        let outage_ms: u64 = list_faults().map(|fault| fault.period_ms.end - fault.period_ms.start).sum();
+        outage_ms > DIRECTORY.market.quote_timeout_ms + MAX_RESTART_MARGIN_MS
+            || list_faults().any(|fault| fault.kind == FaultKind::Rollback)
     }
 }

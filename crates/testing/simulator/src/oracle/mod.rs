@@ -71,6 +71,8 @@ pub struct Oracle {
     pub trading_start_ms: u64,
     /// When the ledger accepted each order's trade, by order id.
     acceptance_times_ms: BTreeMap<String, u64>,
+    /// The digest of each attempt and when it was first sent, oldest first, by order id.
+    attempts: BTreeMap<String, Vec<(Digest, u64)>>,
 }
 
 impl Oracle {
@@ -93,6 +95,7 @@ impl Oracle {
             certified_trades: BTreeSet::new(),
             trading_start_ms: 0,
             acceptance_times_ms: BTreeMap::new(),
+            attempts: BTreeMap::new(),
             plan,
             workload,
             recorder,
@@ -129,7 +132,9 @@ impl Oracle {
                 Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
                     for order in orders.into_iter().map(Arc::unwrap_or_clone) {
                         let order_id = order.request.terms.reference.clone();
-                        if self.notes.record_order(order) {
+                        if let Some(digest) = self.notes.record_order(order) {
+                            let attempts = self.attempts.entry(order_id.clone()).or_default();
+                            attempts.push((digest, self.recorder.get_time_ms()));
                             self.check_new_attempt(&order_id)?;
                         }
                     }

@@ -29,6 +29,8 @@ pub struct AcceptedTrade {
     pub order_digest: Digest,
     pub prices: Vec<u64>,
     pub cash: Vec<u64>,
+    /// Whether the client's memo still has the salt that holds the fingerprint of the order's terms.
+    pub has_fingerprint: bool,
     /// `None` while the legs are in escrow.
     pub was_refunded: Option<bool>,
     legs: Vec<LineLegs>,
@@ -50,11 +52,12 @@ pub struct Notes {
 }
 
 impl Notes {
-    /// Returns whether the attempt is new.
-    pub fn record_order(&mut self, order: Order) -> bool {
+    /// Returns the digest of the attempt if it is new.
+    pub fn record_order(&mut self, order: Order) -> Option<Digest> {
         let (network_id, body) = (DIRECTORY.configuration.get_network_id(), order.get_authorization());
         let attempts = self.orders.entry(body.compute_nullifier(network_id)).or_default();
-        attempts.insert(body.compute_digest(network_id), order).is_none()
+        let digest = body.compute_digest(network_id);
+        attempts.insert(digest, order).is_none().then_some(digest)
     }
 
     /// Returns whether the response is new.
@@ -65,12 +68,9 @@ impl Notes {
         is_new
     }
 
-    /// Returns whether the gateway of `dealer` has signed that its program did not answer an attempt at `order_id`.
-    pub fn has_signed_timeout(&self, order_id: &str, dealer: &PublicKey) -> bool {
-        let attempts =
-            self.orders.values().flatten().filter(|(_, order)| order.request.terms.reference == order_id);
-        attempts
-            .flat_map(|(digest, _)| self.responses.get(digest).into_iter().flatten())
+    /// Returns whether the gateway of `dealer` has signed that its program did not answer the attempt `order_digest`.
+    pub fn has_signed_timeout(&self, order_digest: &Digest, dealer: &PublicKey) -> bool {
+        (self.responses.get(order_digest).into_iter().flatten())
             .any(|response| matches!(response, Response::Timeout { dealer: signer, .. } if signer == dealer))
     }
 
@@ -221,6 +221,7 @@ impl Notes {
             order_digest: signed.compute_digest(DIRECTORY.configuration.get_network_id()),
             prices: quote.terms.prices.clone(),
             cash: Vec::new(),
+            has_fingerprint: effects.client.memo.0.starts_with(&order.terms.memo_key.salt),
             was_refunded: None,
             legs: effects.lines.clone(),
             openings: Vec::new(),

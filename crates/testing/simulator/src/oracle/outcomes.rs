@@ -33,12 +33,13 @@ impl Oracle {
         Ok(())
     }
 
-    /// Checks the answer that `order_id` conflicts with its own terms. Unknown terms never count as equal, and the
-    /// memo of a forged trade may not open.
+    /// Checks the answer that `order_id` conflicts with its own terms. Unknown terms never count as equal, and a
+    /// forged trade may lack the memo that holds them.
     pub fn check_unreadable_order(&self, order_id: &str) -> CheckResult {
         let is_forged = self.notes.trades.iter().any(|(nullifier, trade)| {
             self.notes.get_order_id(nullifier) == order_id
                 && self.forged_trades.contains(&trade.reference.trade_digest)
+                && !trade.has_fingerprint
         });
         let has_lost_disk = self.has_lost_disk(self.workload.orders[order_id].client);
         require!(P13, is_forged && has_lost_disk, "{order_id} conflicts with its own terms");
@@ -56,11 +57,13 @@ impl Oracle {
             planned.cancel_delay_ms.is_some() || self.workload.has_kill_switch(planned.client, planned);
         let has_lying_dealer = planned.get_prices(LYING_DEALER).is_some();
         // A timeout needs one missing answer, and a tradable order must have lost every quote that could fill it.
-        let is_disturbed =
-            planned.order.dealers.iter().any(|dealer| self.can_lose_quote(dealer.as_str(), planned))
-                && planned
-                    .list_eligible_dealers()
-                    .all(|dealer| !self.is_reliable(dealer, planned) || self.can_lose_quote(dealer, planned));
+        let last_attempt = self.attempts.get(&planned.order.order_id).and_then(|attempts| attempts.last());
+        let is_disturbed = last_attempt.is_some_and(|(digest, _)| {
+            planned.order.dealers.iter().any(|dealer| self.can_lose_quote(dealer.as_str(), planned, digest))
+                && planned.list_eligible_dealers().all(|dealer| {
+                    !self.is_reliable(dealer, planned) || self.can_lose_quote(dealer, planned, digest)
+                })
+        });
         Ok(match failure {
             Failure::NoTrade if !is_tradable => Counter::UntradableOrders,
             Failure::QuoteTimeout
@@ -107,8 +110,9 @@ impl Oracle {
             let has_yen_line = planned.order.lines.iter().any(|line| line.instrument.as_str() == YEN_FX_ID);
             self.recorder.add_count(Counter::MultiCurrencyChecks, has_yen_line.into());
             let mut better_dealers = planned.list_eligible_dealers().take_while(|other| *other != dealer);
-            let better_dealer = better_dealers
-                .find(|other| self.is_reliable(other, planned) && !self.can_lose_quote(other, planned));
+            let better_dealer = better_dealers.find(|other| {
+                self.is_reliable(other, planned) && !self.can_lose_quote(other, planned, &trade.order_digest)
+            });
             require!(P12, better_dealer.is_none(), "{dealer} won {order_id}, expected {better_dealer:?}");
         }
         Ok(Counter::SettledOrders)
