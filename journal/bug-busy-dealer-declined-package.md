@@ -12,5 +12,8 @@ Neither changes a note because of a requested amount.
 **Open.** A pool whose open leases need over 1,024 notes cannot sell its whole holding in one quote. Merging for that quote would let an unfilled amount change the
 notes, which is the [leak](privacy-review.md) that leases close. Fewer notes than leases would make every quote collide. Neither was built.
 
+No pool has all three properties. If 2,000 open quotes for small amounts can all trade, they name 2,000 disjoint sets of notes with a positive amount. If the notes depend on no unfilled amount, the pool has the same
+notes when another request asks for the whole holding, whose quote would need them all. An instruction has at most 1,024 inputs.
+
 **Tests.** In `crates/member/wallet/tests/leases.rs`: `give_one_asset_of_a_package_the_inputs_that_the_others_do_not_need` and `merge_the_surplus_notes_of_a_busy_pool`.
 `sell_a_whole_holding_while_thousands_of_leases_are_open` is expected to fail.

@@ -16,6 +16,7 @@ but this. An acknowledgement of the request does not help, since a modified gate
 gives the worse quote for a delay beyond the bound. The same holds for a dealer that uses the wait to quote late: only a budget can limit it.
 
 [Heartbeats](bug-worse-quotes-on-a-slow-machine.md) have since moved that bound to several auctions for a gateway that is running.
+For a paused one, `wait_only_once_for_a_silent_gateway` requires a trade within 4.5 s, and the failing test below requires none before 5.5 s. Both pause the same gateway before the order, and differ only in when it resumes, so no rule passes both.
 
 **Tests.** `certify_no_auction_without_its_best_quote_while_two_gateways_have_backlogs` and `certify_every_order_while_one_gateway_has_a_backlog`.
 `keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension` is expected to fail.

@@ -20,6 +20,8 @@ refused whatever the prices, so an unfunded client learns nothing from it.
 
 **Open.** A gateway that is late in the third too still loses it, if its new quote beats the winner and its earlier one did not. The venue cannot tell it from a rival that is late on purpose, and
 waiting for that one lets every short-lived quote expire.
+A full attempt in place of the second short one was built and dropped. The test below passed, but a quote that improved only in the fourth auction still lost. And a rival that was always 2.9 or 3.5 s late
+then got the best dealer left out for its second expiry, and won at a worse price. No order of attempts avoids the first loss: the short-lived quote trades only in an auction that omits the late one, whose new price nobody has yet.
 A venue that is busy or has failed since the expiry is skipped, and another has no earlier quotes to compare.
 
 **Tests.** In `spoiled_attempts/best_quote.rs`: `keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_lived_one` and
