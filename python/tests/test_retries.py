@@ -63,8 +63,9 @@ def test_queue_no_request_behind_those_in_progress():
     assert pages == [[]] * barrier.parties
 
 
-def test_report_an_unknown_outcome_although_the_last_attempt_had_no_effect():
-    errors = [ApiError("unavailable", "no answer", 0), ApiError("overloaded", "too many orders", 10**9)]
+@pytest.mark.parametrize("code", ["overloaded", "height_not_reached"])
+def test_report_an_unknown_outcome_although_the_last_attempt_had_no_effect(code):
+    errors = [ApiError("unavailable", "no answer", 0), ApiError(code, "no effect", 10**9)]
 
     def raise_error():
         raise errors.pop(0)

@@ -25,7 +25,7 @@ def retry_operation(operation: Callable[[], T], timeout_s: float) -> T:
                 raise
             delay_s = error.retry_after_ms / 1000 * random.uniform(1, backoff_factor)
             if time.monotonic() + delay_s > deadline:
-                if is_outcome_unknown and error.code == "overloaded":
+                if is_outcome_unknown and error.code in ("overloaded", "height_not_reached"):
                     message = f"an earlier attempt got no answer, and the last one got: {error}"
                     raise ApiError("unavailable", message, error.retry_after_ms) from error
                 raise
