@@ -17,6 +17,7 @@ at the end of that time needs a pause of bond trading that earlier releases did 
 
 No choice of a record time can fix this for the present change. In that time a trade without the coupon can precede one with it, so some histories have no correct instant, and the issuer
 sees no trades by which to tell them apart. `47127f6` may have stored such a history, whose coupon its issuer has paid outside the ledger. A fix needs a third version of the rules, with that pause, which was not built.
+Deferring a scheduled roll to the end of that time was considered too. Nothing on the ledger tells which release adopted the rules, so a node on an empty disk would defer a roll that `47127f6` has already made, and disagree with the others.
 
 **Tests.** `stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders` and `refuse_to_adopt_rules_2_shortly_before_a_scheduled_roll`. `announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2` uses a
 scheduled roll, and is expected to fail.

@@ -134,8 +134,8 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
     }
 }
 
-#[test]
-fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_their_backup() {
+/// Returns the network on the restored backup, and the tag that the upgraded disk gave the first of its two failures.
+fn restore_version_3_backup() -> (Fixture, u64) {
     let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
     let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
     let backup_entries = [("first", 7_000u64), ("second", 8_000)].map(|(order_id, lease_end_ms)| {
@@ -150,25 +150,52 @@ fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_the
         encode(&(3u32, network_id, 0u64, 0u8, changes))
     });
     let version_4_entry = encode(&(4u32, network_id, 0u64, 0u8, EMPTY_LIST));
-    let mut list_failures_on_disk = |entries: Vec<_>, after_tag| {
-        fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
-        fixture.simulation.restart_node(gateway);
-        match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
-            Ok(Reply::Failures(orders)) => orders,
-            reply => panic!("unexpected reply {reply:?}"),
-        }
-    };
-    let first_tag = list_failures_on_disk([&backup_entries[..], &[version_4_entry]].concat(), None)[0].tag;
+    let upgraded_entries = [&backup_entries[..], &[version_4_entry]].concat();
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(upgraded_entries));
+    let first_tag = list_failures_after_restart(&mut fixture, None)[0].tag;
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(backup_entries));
+    (fixture, first_tag)
+}
 
-    let orders = list_failures_on_disk(backup_entries.into(), Some(first_tag));
+fn list_failures_after_restart(fixture: &mut Fixture, after_tag: Option<u64>) -> Vec<FailedOrder> {
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
+        Ok(Reply::Failures(orders)) => orders,
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[test]
+fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_their_backup() {
+    let (mut fixture, first_tag) = restore_version_3_backup();
+
+    let orders = list_failures_after_restart(&mut fixture, Some(first_tag));
 
     let order_ids = Vec::from_iter(orders.iter().map(|order| &order.order_id));
     assert_eq!(order_ids, ["second"], "the cursor skips a failure");
     crate::faults::write_checkpoint(&mut fixture);
-    fixture.simulation.prune_log(gateway);
-    fixture.simulation.restart_node(gateway);
-    let call = Call::ListFailures { member: parse_member(CLIENT), after_tag: Some(first_tag) };
-    assert_eq!(fixture.send_call(CLIENT, call), Ok(Reply::Failures(orders)));
+    fixture.simulation.prune_log(get_gateway(CLIENT));
+    assert_eq!(list_failures_after_restart(&mut fixture, Some(first_tag)), orders);
+}
+
+#[test]
+#[should_panic(expected = "the cursor skips a failure")]
+fn continue_a_version_4_cursor_after_the_loss_of_a_restored_version_3_backup() {
+    let (mut fixture, first_tag) = restore_version_3_backup();
+    // The release that wrote version 4 made no copies, and a simulated settlement node loses its registers in a restart.
+    let [first_node, other_nodes @ ..] = fixture.network.configuration.settlement_nodes;
+    other_nodes.into_iter().for_each(|node| fixture.simulation.restart_node(node));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != first_node || envelope.channel != vireo_protocol::wire::Channel::Register
+    });
+    assert_eq!(list_failures_after_restart(&mut fixture, Some(first_tag)).len(), 1);
+    fixture.run_for(5_000);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    assert_eq!(list_failures_after_restart(&mut fixture, None).len(), 2);
+
+    let orders = list_failures_after_restart(&mut fixture, Some(first_tag));
+
+    assert_eq!(orders.len(), 1, "the cursor skips a failure");
 }
 
 #[test]
