@@ -18,7 +18,7 @@ An early `lost` is worth having, because it frees the dealer's notes.
 | Report 200 ms after an auction without a winner would have closed | Chosen. The margin covers the batch interval and two verifications. |
 
 The proposal carries the delay, since a signer does not know when the auction opened. A coordinator that misstates it could also just tell the dealer.
-Each signer rounds the time up to 50 ms and sorts the quotes. One message for each batch would have shown which orders closed together.
+Each signer rounds the time up to 50 ms (200 ms since [rounds](rounds.md)) and sorts the quotes. One message for each batch would have shown which orders closed together.
 
 ## Escalation
 
@@ -35,7 +35,7 @@ A dealer could still answer just after 60%. A match then ended before the escala
 
 These follow from the constants at a quote timeout of 1 s. None has been measured under load.
 
-- A losing quote holds its notes until 800 to 850 ms after the auction opened, instead of until its batch is signed.
+- A losing quote holds its notes until 800 to 1,000 ms after the auction opened, instead of until its batch is signed.
 - A match whose last answer comes after 600 ms closes at 1,010 ms.
 - If a coordinator answers the probe and then fails or omits a dealer, the takeover starts 400 ms later, and a dealer has 200 ms instead of 600 ms to answer the other members.
 - A losing quote stays open to an order's second venue until it is reported. A test then traded the second-best quote of a refused order after 700 ms,

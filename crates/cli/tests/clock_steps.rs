@@ -180,8 +180,8 @@ fn report_a_node_that_started_on_a_wrong_clock_as_not_ready_until_it_is_correcte
     network.kill_spare_nodes();
     network.wait_for_blocks(8);
 
-    // The node cannot tell this from a partition, behind which the other 11 would go on.
-    (5..11).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
+    // Five peers remain, one fewer than readiness requires.
+    (6..11).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
     wait_until(|| network.request_readiness(0) == Some(false));
 }
 

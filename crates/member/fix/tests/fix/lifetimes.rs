@@ -105,9 +105,9 @@ fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
     fixture.log_on(&mut client, "");
     fixture.expect_messages(&client, &["35=A"]);
     fixture.send_message(&mut client, &order);
-    fixture.expect_messages(&client, &["150=I|39=0|11=A1"]);
     fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A2|59=6"));
-    fixture.expect_messages(&client, &["35=3|371=126|373=1"]);
+    // The duplicate's answer waits for a call to the gateway, and the Reject does not.
+    fixture.expect_messages(&client, &["35=3|371=126|373=1", "150=I|39=0|11=A1"]);
 
     let terms = fixture.gateway.get_terms("A1");
     assert_eq!((terms.received_unix_ms, terms.lifetime_ms), (Some(arrival.0), Some(60_000)));

@@ -200,10 +200,14 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     let first_kind = fixture.simulation.list_synced_entries(get_gateway(CLIENT)).next().unwrap()[44];
     assert_eq!(first_kind, CHECKPOINT_PART, "the pruned log does not start with a checkpoint");
 
+    let restart_ms = fixture.simulation.get_time_ms();
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
     assert_eq!(fixture.get_balances(CLIENT).assets, expected_assets);
     fixture.wait_for_failure("0");
+    // A failure is final after the quote timeout plus 17 s from a start, and its copy takes up to 1 s more.
+    let elapsed_ms = fixture.simulation.get_time_ms() - restart_ms;
+    assert!((18_000..19_500).contains(&elapsed_ms), "elapsed_ms {elapsed_ms}");
     let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
     assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);

@@ -2,8 +2,11 @@
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_market::messages::get_coordinator_index;
-use vireo_protocol::{Event, Mode, Refusal, wire::Channel};
+use vireo_market::messages::{OrderRefusal, ToMember, get_coordinator_index};
+use vireo_protocol::{
+    Event, Mode, Refusal,
+    wire::{Channel, Envelope},
+};
 use vireo_prover::testing::BOND_ID;
 
 use crate::{deadlines::create_long_order, fixture::*};
@@ -171,6 +174,32 @@ fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
         let is_request = |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == order_id);
         assert_eq!(fixture.events.iter().filter(is_request).count(), expected_attempt_count);
     }
+}
+
+#[test]
+fn repeat_an_auction_only_eight_times_if_one_member_keeps_reporting_a_dealers_outage() {
+    let mut fixture = create_dealer_outage();
+    submit_limit_order(&mut fixture, "b");
+    fixture.wait_for_failure("b");
+    let list_request_ids = |fixture: &Fixture| {
+        Vec::from_iter(fixture.events.iter().filter_map(|event| match &event.kind {
+            EventKind::Request(request) if request.reference == "c" => Some(request.request_id),
+            _ => None,
+        }))
+    };
+
+    submit_limit_order(&mut fixture, "c");
+    for _ in 0..300 {
+        fixture.run_for(100);
+        let Some(order_digest) = list_request_ids(&fixture).pop() else { continue };
+        let report = ToMember::Refused { order_digest, refusal: OrderRefusal::DealerDisconnected };
+        for venue in [0, 1] {
+            let envelope = Envelope::new(get_gateway(CLIENT), &report);
+            fixture.simulation.send_message(get_decision_node(venue, 6), envelope);
+        }
+    }
+
+    assert_eq!((fixture.wait_for_failure("c"), list_request_ids(&fixture).len()), (Failure::QuoteTimeout, 9));
 }
 
 fn list_decision_nodes(fixture: &Fixture) -> Vec<PublicKey> {

@@ -30,9 +30,12 @@ fn refuse_invalid_orders_without_delaying_their_batch() {
     let invalid_digests: Vec<_> =
         invalid_auctions.iter().map(|auction| fixture.submit_order(auction, PROMPT_DEALERS)).collect();
     let valid_digests: Vec<_> = (0..5).map(|_| fixture.submit_bond_order(PROMPT_DEALERS)).collect();
-    // An earlier refusal would show that a quote was within the limit.
     fixture.wait_for_outcomes(700);
 
+    // Only a signature is checked after the auction. An earlier refusal would show that a quote was within the limit.
+    let get_latency_ms = |order_digest| fixture.orders[order_digest].latency_ms;
+    assert!(get_latency_ms(&invalid_digests[0]) >= Some(600));
+    assert!(invalid_digests[1..].iter().all(|order_digest| get_latency_ms(order_digest) <= Some(150)));
     assert!(valid_digests.iter().all(|order_digest| fixture.orders[order_digest].latency_ms <= Some(150)));
     for order_digest in invalid_digests {
         assert!(matches!(fixture.orders[&order_digest].refusal, Some(OrderRefusal::Invalid { .. })));
@@ -156,6 +159,26 @@ fn withhold_credit_under_overload_without_a_takeover() {
         matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
     };
     assert_eq!(fixture.list_peer_messages().iter().filter(is_takeover).count(), 0);
+}
+
+#[test]
+fn certify_each_order_without_a_takeover_if_a_gateway_ignores_its_credit() {
+    let mut fixture = Fixture::new(5);
+    fixture.simulation.conditions.job_delay_ms = 300..=400;
+    for _ in 0..150 {
+        let auction = fixture.create_auction();
+        fixture.script_dealers(&auction, PROMPT_DEALERS);
+        let message = ToVenue::Orders { round: 0, orders: vec![auction.order.into()] };
+        fixture.send(get_gateway_key("client-0"), 0, &message);
+        fixture.run_for(20);
+    }
+    fixture.wait_for_outcomes(3_000);
+
+    fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
+    let is_takeover = |(sender, _, message): &(_, _, _)| {
+        matches!(message, PeerMessage::Proposal { .. }) && *sender != get_member_key(0)
+    };
+    assert!(!fixture.list_peer_messages().iter().any(is_takeover));
 }
 
 #[test]
