@@ -14,3 +14,7 @@ answer would need four times as many notes.
 A pool with few notes still repeats most extended auctions once.
 
 **Tests.** In `late_quotes.rs`: `refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions` and `lease_no_note_of_an_extended_auction_while_others_are_free`.
+
+**A wrong test.** `refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival` forbade refusals in two attempts of one order, and held for 4 of 24 seeds. In the others, an auction had been repeated
+between the two refusals, or a backup had certified an attempt that the client's gateway had already replaced. Neither quote has exclusive notes, and the gateway counted no repeated refusal in any seed.
+The test now forbids the refusal of an attempt that was sent after that of the one before it. It passed 32 seeds, runs three, and fails in those without exclusive notes.

@@ -1,12 +1,16 @@
 //! Time that the network or a gateway adds to a request or a quote delays the auction, and does not change its winner.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
 
 use vireo_crypto::{ProofScheme, PublicKey};
 use vireo_gateway::api::*;
 use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
-    Event, GenesisSpec, Mode, Parameters, Refusal,
+    Event, GenesisSpec, Mode, Nullifier, Parameters, Refusal, compute_order_nullifier,
     wire::{Channel, Envelope},
 };
 use vireo_prover::testing::{BOND_ID, FX_ID, create_genesis_spec, derive_test_keys};
@@ -232,29 +236,61 @@ fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry()
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
+/// An order's nullifier, and the number of one of its attempts.
+type AttemptId = (Nullifier, u16);
+
+fn list_collisions(events: Vec<Event>) -> Vec<AttemptId> {
+    let find_collision = |event| match event {
+        Event::InstructionRefused { reference, attempt, refusal: Refusal::DealerInputSpent, .. } => {
+            Some((reference.nullifier, attempt))
+        }
+        _ => None,
+    };
+    events.into_iter().filter_map(find_collision).collect()
+}
+
 /// Returns the network once the best dealer has won every order, while its rival's responses were up to 5 s late.
-fn trade_with_late_rival(note_count: usize, has_heartbeats: bool) -> Fixture {
+///
+/// It also returns each attempt that was first sent after the ledger had refused the quote of the one before it.
+fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> (Fixture, Vec<AttemptId>) {
     const ORDER_INTERVAL_MS: u64 = 250;
     const DURATION_MS: u64 = 20_000;
-    let mut fixture = Fixture::new(8);
+    let mut fixture = Fixture::new(seed);
     fixture.deposit_notes(CLIENT, "USD", &[MILLION; 200]);
     let notes = vec![1_000 * MILLION / note_count as u64; note_count];
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &notes));
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
     let (gateway, mut queue) = (get_gateway(DEALERS[0]), VecDeque::new());
+    let attempts = Rc::new(RefCell::new(BTreeMap::new()));
+    let (committee, network_id, sent_attempts) =
+        (fixture.committee.clone(), *fixture.network.configuration.get_network_id(), attempts.clone());
+    let record_attempts = move |_: &PublicKey, envelope: &mut Envelope| {
+        if let Ok(ToVenue::Orders { orders, .. }) = envelope.decode() {
+            for order in
+                orders.iter().map(|order| order.get_authorization()).filter(|order| order.attempt > 0)
+            {
+                let nullifier = compute_order_nullifier(&network_id, &order.client, &order.order_tag);
+                sent_attempts.borrow_mut().entry((nullifier, order.attempt)).or_insert_with(|| {
+                    list_collisions(committee.list_events()).contains(&(nullifier, order.attempt - 1))
+                });
+            }
+        }
+        true
+    };
     for elapsed_ms in (0..DURATION_MS).step_by(50) {
         if elapsed_ms % ORDER_INTERVAL_MS == 0 {
             fixture.start_order(&create_order(&elapsed_ms.to_string(), MILLION / 10, Mode::Proven));
         }
         let messages = Rc::new(RefCell::new(Vec::new()));
-        let delayed_messages = messages.clone();
+        let (delayed_messages, record_message) = (messages.clone(), record_attempts.clone());
         fixture.simulation.set_message_filter(move |sender, envelope| {
+            record_message(sender, envelope);
             let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
             delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
             !is_delayed && (has_heartbeats || envelope.channel != Channel::Heartbeat)
         });
         fixture.run_for(50);
-        fixture.simulation.set_message_filter(|_, _| true);
+        fixture.simulation.set_message_filter(record_attempts.clone());
         let due_ms = (elapsed_ms + elapsed_ms.min(5_000)).min(DURATION_MS - 50);
         queue.extend(messages.take().into_iter().map(|message| (due_ms, message)));
         while let Some((_, message)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= elapsed_ms) {
@@ -264,12 +300,12 @@ fn trade_with_late_rival(note_count: usize, has_heartbeats: bool) -> Fixture {
     for time_ms in (0..DURATION_MS).step_by(ORDER_INTERVAL_MS as usize) {
         fixture.wait_for_settlement(&time_ms.to_string(), DEALERS[1]);
     }
-    fixture
+    (fixture, attempts.take().into_iter().filter_map(|(id, is_repeat)| is_repeat.then_some(id)).collect())
 }
 
 #[test]
 fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
-    let fixture = trade_with_late_rival(6, false);
+    let (fixture, _) = trade_with_late_rival(8, 6, false);
 
     let is_repeated = |event: &Event| {
         matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
@@ -279,24 +315,18 @@ fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
 
 #[test]
 fn refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival() {
-    let fixture = trade_with_late_rival(6, true);
+    for seed in [2, 6, 8] {
+        let (fixture, repeats) = trade_with_late_rival(seed, 6, true);
 
-    let refusals =
-        Vec::from_iter(fixture.committee.list_events().into_iter().filter_map(|event| match event {
-            Event::InstructionRefused { reference, attempt, refusal: Refusal::DealerInputSpent, .. } => {
-                Some((reference.nullifier, attempt))
-            }
-            _ => None,
-        }));
-    assert!(!refusals.is_empty());
-    for (nullifier, attempt) in &refusals {
-        assert!(refusals.iter().all(|other| other.0 != *nullifier || other.1 == *attempt), "{refusals:?}");
+        let collisions = list_collisions(fixture.committee.list_events());
+        assert!(!repeats.is_empty(), "seed {seed}");
+        assert!(repeats.iter().all(|repeat| !collisions.contains(repeat)), "seed {seed}: {collisions:?}");
     }
 }
 
 #[test]
 fn lease_no_note_of_an_extended_auction_while_others_are_free() {
-    let fixture = trade_with_late_rival(1_000, true);
+    let (fixture, _) = trade_with_late_rival(8, 1_000, true);
 
     let is_collision =
         |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
