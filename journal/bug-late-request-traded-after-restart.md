@@ -25,8 +25,9 @@ up to 1.5 s. A plain margin of 3 s was tried first, and lost a best quote in the
 That widened a cost of withholding, which an independent model tester saw after a halt: an order with no other quote ended as `quote_timeout`. A venue now also treats a signed timeout within 10 s of its gateway's
 reconnection as an outage, so the client's gateway repeats the auction (`trade_an_order_whose_only_dealer_has_just_returned_with_an_empty_disk`). An auction that another dealer won was not repeated, so the gateway now [sends no response](bug-withheld-requests-lost-the-best-quote.md) instead of a timeout.
 
-In a halt without a quorum neither works: no node stores the bound, and clients' estimates run up to 11 s ahead of the last header. Only withholding every request for that long after each loss of a disk would cover it.
-`sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum` is expected to fail.
+In a halt without a quorum neither worked: no node stores the bound, and clients' estimates run ahead of the last header. Each write now also has the difference between wall time and ledger time. From it and
+[the nodes' clocks](bug-start-in-a-halt-took-an-old-time.md), the next process knows how long the ledger has halted since, also if the halt has ended, and raises the bound by that, up to the 3 s by which estimates may differ.
+That repeats up to 3 s more of auctions after a disk loss that follows a halt. The tests start with `sign_no_quote_on_an_empty_disk`.
 
 **Open.** A copy of the disk from the last 2 s before a crash has the version that the nodes know, so it looks like the latest. Closing that needs a write to the nodes before each decline is reported, which either
 shows them every decline or delays each by a second.

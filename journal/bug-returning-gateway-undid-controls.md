@@ -7,8 +7,8 @@
 - **Fix:** a copy has the time of its write, by the later of the host's and the ledger's clocks. A process dates its change back from the latest header, which can only make it
   earlier. The change wins if it is later, or not yet confirmed. Otherwise the copy's limits apply, and the kill switch goes on unless the two agree.
 - **Rejected:** treating every such change as unordered would stop a member that sets limits at a standby during a halt.
-- **Cost:** a change that closely follows another disk's write can turn the kill switch on. A standby's write is dated too early only if its host's clock is behind during a halt.
-- **Open:** a model review found that during a halt the latest header is old, so a change can be dated before a copy that it follows. A simulation reproduced it, and the kill switch went on each time.
-  No clock can order the two in a halt: the ledger's has stopped, and a host's that is ahead would undo the standby's kill switch again. Waiting for the next block would order them, but the gateway
-  stops reading the ledger once 4,096 updates wait for its controls, and that wait was not built. `gateway::keep_limits_that_an_empty_disk_took_during_a_halt` is expected to fail.
+- **Cost:** a change that closely follows another disk's write can turn the kill switch on.
+- **In a halt:** a model review found that the latest header is then old, so a change was dated before a copy that it followed, and the kill switch went on. The host's clock cannot replace the header, since one that is ahead
+  would undo the standby's kill switch again. Both sides now use [the settlement nodes' clocks](bug-start-in-a-halt-took-an-old-time.md)
+  (`gateway::keep_limits_that_an_empty_disk_took_during_a_halt`, `gateway::keep_a_standbys_controls_from_a_halt_although_five_nodes_clocks_are_ahead`).
 - **Tests:** `gateway::keep_a_standbys_controls_if_a_process_with_an_earlier_change_returns`, `gateway::keep_the_controls_of_a_disconnected_empty_disk_that_are_later_than_their_copy`.

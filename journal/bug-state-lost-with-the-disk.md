@@ -34,7 +34,9 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
 ## Not fixed
 
 - **A change of controls while no quorum is reachable,** followed by the loss of the disk. No fix exists: the kill switch must be confirmed when nothing
-  but that disk can store it. `gateway::keep_a_kill_switch_whose_disk_is_lost_during_a_disconnection` is expected to fail.
+  but that disk can store it. Take two runs in which a gateway is cut off from every node and then loses its disk, one with such a call and one without. The new process has the same empty disk and reads the same copies in both,
+  so it either trades in both or stops in both. Stopping would turn the kill switch on after every loss of a disk, since an outage looks like a disconnection, and would still miss a copy of the disk from before the call.
+  `gateway::keep_a_kill_switch_whose_disk_is_lost_during_a_disconnection` is expected to fail.
 - **An open order.** It would have to be at 11 nodes before its acknowledgement, and only the periodic write can carry it without showing them each order. A prototype did that, and the order
   outlived its disk. But an acknowledgement took up to 1 s, which is longer than most auctions, and never came without a quorum. An order took about 140 bytes, so 2,500 orders/s at one gateway would
   overwrite every final failure within a minute. It broke 17 other gateway tests, and was dropped. Nothing wrong trades, and the member can send the order again.

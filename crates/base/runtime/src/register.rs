@@ -66,6 +66,8 @@ pub enum RegisterResponse {
     Versions {
         request_id: u64,
         versions: Vec<(u16, u64)>,
+        /// The node's clock. Unlike a header's time, it also runs during a halt.
+        unix_time_ms: u64,
     },
     Value(RegisterValue),
     Stored {
@@ -84,12 +86,12 @@ pub struct Registers(HashMap<PublicKey, BTreeMap<u16, RegisterValue>>);
 
 impl Registers {
     /// Serves a request from memory alone, as a simulated node does.
-    pub fn handle_request(&mut self, envelope: &Envelope) -> Option<Envelope> {
+    pub fn handle_request(&mut self, unix_time_ms: u64, envelope: &Envelope) -> Option<Envelope> {
         let request = envelope.decode().ok()?;
         if let Some(value) = self.find_newer_value(&envelope.peer, &request) {
             self.insert_value(envelope.peer, value.clone());
         }
-        self.create_response(envelope.peer, &request)
+        self.create_response(unix_time_ms, envelope.peer, &request)
     }
 
     fn get_value(&self, owner: &PublicKey, index: u16) -> Option<&RegisterValue> {
@@ -116,12 +118,17 @@ impl Registers {
         self.0.entry(owner).or_default().insert(value.index, value);
     }
 
-    fn create_response(&self, owner: PublicKey, request: &RegisterRequest) -> Option<Envelope> {
+    fn create_response(
+        &self,
+        unix_time_ms: u64,
+        owner: PublicKey,
+        request: &RegisterRequest,
+    ) -> Option<Envelope> {
         let response = match *request {
             RegisterRequest::List { request_id } => {
                 let values = self.0.get(&owner).into_iter().flat_map(BTreeMap::values);
                 let versions = values.map(|value| (value.index, value.version)).collect();
-                RegisterResponse::Versions { request_id, versions }
+                RegisterResponse::Versions { request_id, versions, unix_time_ms }
             }
             RegisterRequest::Get { index } => RegisterResponse::Value(self.get_value(&owner, index)?.clone()),
             RegisterRequest::Put(RegisterValue { index, .. }) => {
@@ -226,13 +233,19 @@ impl RegisterStore {
     }
 
     /// Answers once any new value is on the disk. A value that arrives during its owner's previous write is dropped.
-    pub fn handle_request(self: &Arc<Self>, endpoint: &Endpoint, envelope: &Envelope, has_sponsor: bool) {
+    pub fn handle_request(
+        self: &Arc<Self>,
+        unix_time_ms: u64,
+        endpoint: &Endpoint,
+        envelope: &Envelope,
+        has_sponsor: bool,
+    ) {
         let (Ok(request), owner) = (envelope.decode(), envelope.peer) else { return };
         let state = &mut *self.state.lock();
         let Some(value) = state.registers.find_newer_value(&owner, &request).cloned() else {
             return state
                 .registers
-                .create_response(owner, &request)
+                .create_response(unix_time_ms, owner, &request)
                 .into_iter()
                 .for_each(|response| endpoint.send(response));
         };
@@ -331,7 +344,7 @@ mod tests {
         let (endpoint, request) = (start_endpoint().await, RegisterRequest::Put(value));
         owners
             .iter()
-            .for_each(|owner| store.handle_request(&endpoint, &Envelope::new(*owner, &request), true));
+            .for_each(|owner| store.handle_request(0, &endpoint, &Envelope::new(*owner, &request), true));
         while !store.state.lock().writers.is_empty() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }

@@ -29,6 +29,8 @@ struct HeldOrder {
     is_refused: bool,
     /// Whether a call has turned the kill switch off since, which this disk may not have known to be on.
     precedes_kill_switch_end: bool,
+    /// Whether the front end has the order from its log, which may be an older copy.
+    is_resumed: bool,
 }
 
 /// Those of one member, by order id. The front end stores them, and announces them again after a restart.
@@ -49,6 +51,7 @@ impl HeldOrders {
             is_cancelled: false,
             is_refused: false,
             precedes_kill_switch_end: false,
+            is_resumed: false,
         });
         Ok(())
     }
@@ -56,6 +59,17 @@ impl HeldOrders {
     /// Returns whether the order is held, and its submission can be expected to succeed.
     pub fn expects_order(&self, order_id: &str) -> bool {
         self.orders.get(order_id).is_some_and(|held| !held.is_refused)
+    }
+
+    /// Like [`Self::expects_order`], for an order that this process has received.
+    pub fn expects_new_order(&self, order_id: &str) -> bool {
+        self.orders.get(order_id).is_some_and(|held| !held.is_refused && !held.is_resumed)
+    }
+
+    pub fn mark_resumed(&mut self, order_id: &str) {
+        if let Some(held) = self.orders.get_mut(order_id) {
+            held.is_resumed = true;
+        }
     }
 
     pub fn record_refusal(&mut self, order_id: &str) {

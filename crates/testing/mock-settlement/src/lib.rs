@@ -219,7 +219,7 @@ impl Core for MemoryNode {
                     LedgerResponse::from_changes(&self.committee.get_configuration(), change_count);
                 effects.outbox.send(envelope.peer, &response);
             }
-            Err(_) => effects.outbox.envelopes.extend(self.registers.handle_request(&envelope)),
+            Err(_) => effects.outbox.envelopes.extend(self.registers.handle_request(now_ms, &envelope)),
         }
     }
 

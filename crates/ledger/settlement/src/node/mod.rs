@@ -279,7 +279,7 @@ impl<'a> Node<'a> {
         let driver = Driver {
             replica: self.replica,
             shared: shared.clone(),
-            wall_clock,
+            wall_clock: wall_clock.clone(),
             worker_thread_count: self.worker_thread_count,
             store: threads.spawn_writer(
                 "store",
@@ -295,6 +295,7 @@ impl<'a> Node<'a> {
             reads,
             history: history.clone(),
             registers,
+            wall_clock,
             leases: vireo_runtime::LeaseTable::open(&self.lease_file)?,
             snapshots: SnapshotServer::start(&threads, shared.clone())?,
             network_inputs,

@@ -10,7 +10,7 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
-use vireo_runtime::{LeaseTable, RegisterStore, Status, StatusRequest};
+use vireo_runtime::{LeaseTable, RegisterStore, Status, StatusRequest, WallClock};
 use vireo_transport::TransportEvent;
 
 use super::{
@@ -28,6 +28,7 @@ pub(super) struct Router {
     pub reads: ReadServices,
     pub history: HistoryService,
     pub registers: Arc<RegisterStore>,
+    pub wall_clock: Arc<dyn WallClock>,
     pub leases: LeaseTable,
     pub snapshots: SnapshotServer,
     pub network_inputs: mpsc::Sender<Input>,
@@ -74,7 +75,8 @@ impl Router {
             }
             (Channel::Register, _) => {
                 let has_sponsor = shared.access.is_known(shared, &envelope.peer);
-                self.registers.handle_request(&shared.endpoint, envelope, has_sponsor)
+                let unix_time_ms = shared.clock_steps.read_time_ms(&*self.wall_clock);
+                self.registers.handle_request(unix_time_ms, &shared.endpoint, envelope, has_sponsor)
             }
             (Channel::History, _) => self.history.handle_message(
                 envelope,

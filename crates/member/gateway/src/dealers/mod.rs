@@ -32,6 +32,7 @@ use outcomes::{EndedRequests, VenueReports};
 pub(crate) use presence::Presence;
 use quotes::UnsignedQuote;
 pub(crate) use quotes::{QuoteCall, SignedQuote};
+pub(crate) use requests::EXPIRY_TOLERANCE_MS;
 pub(crate) use requests::VerifiedQuoteRequests;
 use smallvec::SmallVec;
 use timeouts::AnswerTimers;

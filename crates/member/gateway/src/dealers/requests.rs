@@ -21,7 +21,7 @@ const MAX_OPEN_REQUESTS: usize = 1 << 17;
 /// Past this count, the oldest request that waits for a market change is dropped.
 const MAX_DEFERRED_INBOUND_REQUESTS: usize = 1_024;
 /// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
-pub(super) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+pub(crate) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
 /// An order that lasts less than this beyond the quote timeout has a short lifetime.
 pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
 /// Up to this attempt number, the repeat of an auction that had no result is not another unfilled request.

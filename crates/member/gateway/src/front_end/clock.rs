@@ -5,7 +5,7 @@ use std::{
     time::Instant,
 };
 
-/// The wall time of the latest header, and the instant of its arrival.
+/// The core's Unix time at the arrival of the latest header, and the instant of that arrival.
 #[derive(Clone, Default)]
 pub struct LedgerClock(Arc<Mutex<Option<(u64, Instant)>>>);
 

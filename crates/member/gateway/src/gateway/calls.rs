@@ -109,6 +109,9 @@ impl GatewayCore {
     ) -> CallResult {
         let unix_ms = self.get_receipt_time_ms();
         let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
+        if kind == SubmissionKind::Resumed {
+            context.accounts[account].held_orders.mark_resumed(&order_id);
+        }
         // A duplicate must not cancel an original that followed the kill switch.
         let is_cancelled = kind == SubmissionKind::Cancelled
             || (context.has_kill_switch_missed(account, &order, kind, unix_ms)

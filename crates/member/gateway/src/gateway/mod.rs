@@ -373,15 +373,13 @@ impl GatewayCore {
         }
         self.advance_replicas();
         self.apply_ledger_updates();
-        if let Some(clock) = self.ledger_clock.as_ref().filter(|_| self.is_ready())
-            && let Some(header) = self.context.ledger.get_header()
-        {
-            clock.record_header(header.wall_time_ms);
-        }
         self.dealers.spawn_verification_jobs(&mut self.context);
         let are_receipts_late =
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
         self.orders.advance(&mut self.context, are_receipts_late);
+        if let Some(clock) = self.ledger_clock.as_ref().filter(|_| self.is_ready()) {
+            clock.record_header(self.orders.get_header_arrival_time_ms());
+        }
         self.orders.price_requests.advance(&mut self.context);
         self.serve_allocations();
         let Self { context, orders, dealers, watcher, .. } = self;

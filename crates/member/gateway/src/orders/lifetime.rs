@@ -37,6 +37,8 @@ const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
 const BLOCK_INTERVAL_COUNT: usize = 4;
 /// A header that would set the wall clock back by more than this is an old one, unless an audit confirms it.
 const MAX_UNAUDITED_STEP_BACK_MS: u64 = 1_000;
+/// This many blocks after the first header of a process, none is from before the halt in which it may have started.
+const MAX_EARLIER_BLOCK_COUNT: u64 = 16;
 /// Bounds a header's age at its arrival, as a multiple of the time by which ledger time falls behind in one block.
 const MAX_DELAY_FACTOR: u64 = 8;
 
@@ -72,11 +74,20 @@ pub(super) struct AttemptBounds {
 
 impl Lifetime {
     /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
-    pub(super) fn start(context: &Context, wall_time_ms: u64, order: &NewOrder) -> (Self, AttemptBounds) {
+    ///
+    /// `is_held` means that a front end of this process has received the order, and has had no answer to it yet.
+    pub(super) fn start(
+        context: &Context,
+        wall_time_ms: u64,
+        order: &NewOrder,
+        is_held: bool,
+    ) -> (Self, AttemptBounds) {
         let lifetime_ms = order.get_lifetime_ms(&context.market);
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
-        let lease_ms = lifetime_ms.min(order.get_lease_duration_ms(&context.market)).saturating_sub(age_ms);
         // A front end's log is one more disk that may hold a finally failed order.
+        let lease_age_ms = if is_held { 0 } else { age_ms };
+        let lease_ms = (order.get_lease_duration_ms(&context.market).saturating_sub(lease_age_ms))
+            .min(lifetime_ms.saturating_sub(age_ms));
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
         let ledger_time_ms = context.estimate_ledger_time_ms();
         // The estimate assumes a halt when no block arrives, but the gateway may only be disconnected.
@@ -107,14 +118,14 @@ impl Lifetime {
         self.wall_deadline_ms == u64::MAX
     }
 
-    /// Returns the bounds of an order that an earlier process stored. `header` is the current one.
+    /// Returns the bounds of an order that an earlier process stored. `header` and `wall_time_ms` are current.
     ///
     /// The lease is renewable only if no earlier process can have seen its end, and so reported a final failure.
-    pub(super) fn resume(&self, now_ms: u64, header: &Header) -> AttemptBounds {
+    pub(super) fn resume(&self, now_ms: u64, header: &Header, wall_time_ms: u64) -> AttemptBounds {
         let is_renewable = header.ledger_time_ms + RESTART_MARGIN_MS < self.lease_end_ms;
         let max_expiry_ms = if is_renewable { self.deadline_ms } else { self.lease_end_ms };
         let remaining_ms = (max_expiry_ms.saturating_sub(header.ledger_time_ms))
-            .min(self.wall_deadline_ms.saturating_sub(header.wall_time_ms));
+            .min(self.wall_deadline_ms.saturating_sub(wall_time_ms));
         AttemptBounds { max_expiry_ms, stop_ms: now_ms + remaining_ms }
     }
 }
@@ -187,6 +198,11 @@ impl Orders {
         self.wall_clock.host_clock = Some(host_clock);
     }
 
+    /// Returns the Unix time at which the latest header has arrived.
+    pub fn get_header_arrival_time_ms(&self) -> u64 {
+        self.wall_clock.estimate_time_ms(self.wall_clock.sample.1)
+    }
+
     /// Applies a [`LogRecord::DeadlineSet`].
     pub fn restore_deadline(&mut self, nullifier: Nullifier, deadline_ms: u64) {
         self.orders.entry(nullifier).and_modify(|order| order.stored.lifetime.deadline_ms = deadline_ms);
@@ -207,11 +223,14 @@ impl Orders {
 /// Returns the host's Unix time in milliseconds, given the core's current `now_ms`.
 type HostClock = fn(u64) -> u64;
 
-/// A lower bound on Unix time, from the certified headers.
+/// A lower bound on Unix time, from the certified headers, or from the settlement nodes' clocks after a start in a halt.
 #[derive(Default)]
 pub(super) struct WallClock {
     /// The latest header, and the local time of its arrival.
     sample: (Header, u64),
+    /// The height of the first header, the settlement nodes' time then, and the local time, if that header was old. Its
+    /// arrival shows no time, and neither does that of a block that was proposed before the end of the halt.
+    halted_start: Option<(u64, u64, u64)>,
     /// By how much each recent interval between two blocks exceeded its step of ledger time.
     excess_intervals_ms: [u64; BLOCK_INTERVAL_COUNT],
     host_clock: Option<HostClock>,
@@ -225,8 +244,17 @@ impl WallClock {
             && self.sample.0.height > 0
     }
 
+    /// Takes `committee_time_ms` as the present if `header`, the first of this process, is older.
+    pub fn record_start(&mut self, now_ms: u64, header: &Header, committee_time_ms: u64) {
+        self.halted_start = (header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS < committee_time_ms)
+            .then_some((header.height, committee_time_ms, now_ms));
+    }
+
     pub fn record_header(&mut self, now_ms: u64, header: &Header) {
         let previous = self.sample.0;
+        let is_recent = header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS >= self.estimate_time_ms(now_ms);
+        self.halted_start
+            .take_if(|(height, ..)| is_recent || header.height > *height + MAX_EARLIER_BLOCK_COUNT);
         if header.wall_time_ms != previous.wall_time_ms {
             let excess_ms = (header.wall_time_ms.saturating_sub(previous.wall_time_ms))
                 .saturating_sub(header.ledger_time_ms.saturating_sub(previous.ledger_time_ms));
@@ -241,7 +269,11 @@ impl WallClock {
     }
 
     pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
-        self.sample.0.wall_time_ms + (now_ms - self.sample.1)
+        let (wall_time_ms, local_ms) = match self.halted_start {
+            Some((_, start_ms, local_ms)) => (start_ms, local_ms),
+            None => (self.sample.0.wall_time_ms, self.sample.1),
+        };
+        wall_time_ms + (now_ms - local_ms)
     }
 
     /// Returns how far [`Self::estimate_time_ms`] lags because a slow committee certifies each header long after its timestamp.

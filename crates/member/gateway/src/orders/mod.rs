@@ -271,11 +271,13 @@ impl Orders {
         self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();
         if self.start_height.is_none() {
             self.start_height = Some(header.height);
+            self.wall_clock.record_start(now_ms, header, context.estimate_committee_time_ms());
             // The leases are renewed at once, since the gateway may stop again before the next block.
             for order in self.orders.values_mut().filter(|order| {
                 matches!(order.phase, Phase::Restored) && order.stored.lifetime.get_deadline_ms().is_some()
             }) {
-                order.bounds = order.stored.lifetime.resume(now_ms, header);
+                order.bounds =
+                    order.stored.lifetime.resume(now_ms, header, self.wall_clock.estimate_time_ms(now_ms));
             }
         } else if !self.has_resumed && Some(header.height) > self.start_height {
             self.resume_orders(context, header);
@@ -488,10 +490,11 @@ impl Orders {
 
     fn resume_orders(&mut self, context: &Context, header: &Header) {
         self.has_resumed = true;
+        let wall_time_ms = self.wall_clock.estimate_time_ms(context.now_ms);
         let mut nullifiers = self.list_nullifiers(|order| matches!(order.phase, Phase::Restored));
         nullifiers.sort_by_cached_key(|nullifier| self.orders[nullifier].stored.lifetime.wall_deadline_ms);
         for nullifier in nullifiers {
-            let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header);
+            let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header, wall_time_ms);
             self.queue_order(nullifier, bounds);
             self.admission.require_credits(context.now_ms);
         }

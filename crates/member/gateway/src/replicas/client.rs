@@ -65,6 +65,8 @@ struct NodeState {
     /// Whether the node has listed no value, or older ones than before, so that it may have lost another process's too.
     has_lost_values: bool,
     list_count: u64,
+    /// The node's Unix time in its latest list, and the local time at which that arrived.
+    clock_sample: Option<(u64, u64)>,
     /// It is 0 while `versions` may be outdated.
     next_list_ms: u64,
     due_ms: u64,
@@ -109,6 +111,16 @@ impl RegisterClient {
             self.has_read_quorum = versions.filter(is_read).count() >= SETTLEMENT_QUORUM;
         }
         self.has_read_quorum
+    }
+
+    /// Returns a Unix time that the clock of a correct node has reached, or 0 until enough nodes have listed their versions.
+    pub(super) fn estimate_unix_time_ms(&self, now_ms: u64) -> u64 {
+        let mut times_ms = self.nodes.each_ref().map(|node| {
+            node.clock_sample
+                .map_or(0, |(unix_time_ms, local_ms)| unix_time_ms.saturating_add(now_ms - local_ms))
+        });
+        times_ms.sort_unstable();
+        times_ms[SETTLEMENT_NODE_COUNT - 1 - SETTLEMENT_FAULT_BOUND]
     }
 
     /// Sends no node a value before it has listed its versions again, and has returned the newer ones.
@@ -186,8 +198,9 @@ impl RegisterClient {
         let nonce = self.nonce;
         let Some(node) = self.find_node(key) else { return };
         let (index, version) = match &response {
-            RegisterResponse::Versions { request_id, versions } => {
+            RegisterResponse::Versions { request_id, versions, unix_time_ms } => {
                 if *request_id == nonce.wrapping_add(node.list_count) {
+                    node.clock_sample = Some((*unix_time_ms, now_ms));
                     let listed_versions: BTreeMap<_, _> = versions.iter().copied().collect();
                     let get_version = |index| listed_versions.get(&index).copied().unwrap_or(0);
                     let known_version = node.versions.iter().flatten().max().copied().unwrap_or(0);

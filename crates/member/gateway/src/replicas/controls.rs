@@ -24,7 +24,7 @@ type ControlsMap = BTreeMap<PublicKey, Controls>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ControlsCopy {
-    /// The later of its writer's two clocks: that of the host, and that of the ledger.
+    /// The later of its writer's two clocks: that of the host, and that of the settlement nodes.
     written_unix_ms: u64,
     controls: ControlsMap,
     /// The latest [`LogRecord::KillSwitchEnded`] of each account. A disk with another value has missed a use of the switch.
@@ -97,6 +97,12 @@ impl Context {
         ledger_unix_ms.max(self.replicas.controls.host_clock.map_or(0, |clock| clock(self.now_ms)))
     }
 
+    /// Returns a lower bound on the settlement nodes' Unix time, which runs during a halt too.
+    pub fn estimate_committee_time_ms(&self) -> u64 {
+        let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+        ledger_unix_ms.max(self.replicas.client.estimate_unix_time_ms(self.now_ms))
+    }
+
     /// Logs the account's controls after a call has replaced `setting`, and starts to replicate them.
     pub fn save_controls(&mut self, account: AccountIndex, setting: Setting) {
         let (key, replicas) = (self.accounts[account].keys.get_account(), &mut self.replicas.controls);
@@ -151,7 +157,7 @@ impl Context {
         }
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
             let copy = truncate_controls(ControlsCopy {
-                written_unix_ms: self.get_unix_time_ms(),
+                written_unix_ms: self.get_unix_time_ms().max(self.estimate_committee_time_ms()),
                 controls: self.accounts.list_controls(),
                 kill_switch_end_times_ms: self.log.kill_switch_end_times_ms.clone(),
             });
@@ -189,7 +195,7 @@ impl Context {
 
     /// Treats each change that may have been confirmed before `written_unix_ms` like one from the log.
     fn mark_unordered_changes(&mut self, written_unix_ms: u64) {
-        let min_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
+        let min_unix_ms = self.estimate_committee_time_ms();
         let ControlReplicas { unreplicated_settings, change_times_ms, .. } = &mut self.replicas.controls;
         for (key, number) in unreplicated_settings.iter_mut().filter(|(_, number)| **number > 0) {
             let age_ms = self.now_ms - change_times_ms[key];

@@ -20,6 +20,7 @@ use super::{
 use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
+    dealers::EXPIRY_TOLERANCE_MS,
     finished::{Fingerprint, Finished, Outcome, create_key},
 };
 
@@ -49,6 +50,8 @@ struct Page {
     failures: Vec<FinalFailure>,
     /// The latest expiry of an order whose request the writer has ended, or may end before its next write.
     max_expiry_ms: u64,
+    /// The writer's [`Context::get_ledger_lag_ms`], from which a later process tells whether the ledger has halted since.
+    ledger_lag_ms: u64,
 }
 
 impl Page {
@@ -114,7 +117,7 @@ pub(crate) struct FailureReplicas {
     pub is_log_outdated: bool,
     /// The local time by which any earlier process had stopped. A standby can start before that.
     pub takeover_ms: u64,
-    /// The [`Page::max_expiry_ms`] of the latest page, if the log is outdated.
+    /// The latest expiry of an order whose request another disk may have ended, if the log is outdated.
     pub max_unlogged_expiry_ms: u64,
     /// The [`Page::synced_version`] of the next write.
     synced_version: u64,
@@ -267,6 +270,7 @@ impl Context {
                 page.failures.sort_by_key(|failure| failure.order.tag);
                 (*page_version, page.synced_version) = (version, content.synced_version);
                 (page.is_backfilled, page.max_expiry_ms) = (content.is_backfilled, content.max_expiry_ms);
+                page.ledger_lag_ms = content.ledger_lag_ms;
             }
         }
         let list_numbers = || pages.iter().map(|(_, page)| page.number);
@@ -278,8 +282,19 @@ impl Context {
         pages
     }
 
+    /// Returns the latest expiry of an order whose request the writer of `page` may have ended.
+    ///
+    /// It also answers in a halt without a quorum, while clients' estimates of ledger time run ahead and it cannot write.
+    fn compute_max_unlogged_expiry_ms(&self, page: &Page) -> u64 {
+        let ledger_time_ms = self.ledger.get_header().map_or(0, |header| header.ledger_time_ms);
+        let halted_ms = self.estimate_committee_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
+        let lead_ms = halted_ms.min(EXPIRY_TOLERANCE_MS);
+        page.max_expiry_ms.max(ledger_time_ms + lead_ms + self.get_attempt_lifetime_ms())
+    }
+
     /// Continues from the last of `pages`.
     fn adopt_pages(&mut self, pages: Vec<(u64, Page)>) {
+        let max_expiry_ms = pages.last().map_or(0, |(_, page)| self.compute_max_unlogged_expiry_ms(page));
         let replicas = &mut self.replicas.failures;
         for (version, page) in pages {
             for failure in &page.failures {
@@ -298,7 +313,7 @@ impl Context {
                 (replicas.is_log_outdated, replicas.takeover_ms) = (true, self.now_ms);
             }
             if replicas.is_log_outdated {
-                replicas.max_unlogged_expiry_ms = page.max_expiry_ms;
+                replicas.max_unlogged_expiry_ms = max_expiry_ms;
             }
             replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
@@ -353,8 +368,10 @@ impl Context {
             (self.estimate_ledger_time_ms() + WRITE_INTERVAL_MS * 3 / 2 + self.get_attempt_lifetime_ms())
                 .max(self.answers.get_max_unquoted_expiry_ms())
                 .max(self.replicas.failures.max_unlogged_expiry_ms);
+        let ledger_lag_ms = self.get_ledger_lag_ms();
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        let content = Page { synced_version: replicas.synced_version, max_expiry_ms, ..content };
+        let content =
+            Page { synced_version: replicas.synced_version, max_expiry_ms, ledger_lag_ms, ..content };
         // No failure precedes the first page.
         if index < FIRST_DELTA_INDEX && content.number > 0 {
             client.write_value(

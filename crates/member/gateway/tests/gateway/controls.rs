@@ -316,7 +316,6 @@ fn let_no_copy_of_an_older_call_overwrite_a_newer_one() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has replaced the later limits")]
 fn keep_limits_that_an_empty_disk_took_during_a_halt() {
     let (mut fixture, gateway) = (Fixture::new_funded(17), get_gateway(BEST_DEALER));
     let create_limits =
@@ -341,4 +340,5 @@ fn keep_limits_that_an_empty_disk_took_during_a_halt() {
         "the dealer trades under old limits"
     );
     assert_eq!(controls.limits, create_limits(10), "the copy has replaced the later limits");
+    assert!(!controls.is_kill_switch_on);
 }

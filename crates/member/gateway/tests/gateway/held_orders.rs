@@ -233,6 +233,52 @@ fn trade_no_unannounced_order_if_the_kill_switch_ends_at_a_start_with_a_late_hos
     assert_eq!(trade_count, 0, "an order from before the end of the kill switch has traded");
 }
 
+/// Holds an order for 20 s of a halt, in which the gateway catches up on a header from before it. Returns its last state.
+fn hold_order_in_halt(lifetime_ms: u64, is_resumed: bool) -> OrderState {
+    let (mut fixture, member) = (Fixture::new_funded(1), parse_member(CLIENT));
+    fixture.committee.set_halted(true);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    let order = NewOrder { lifetime_ms: Some(lifetime_ms), ..receive_order(&fixture, "a") };
+    fixture.run_for(20_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let request = GatewayRequest(vec![(1 << 40, Call::HoldOrder { member, order: order.clone() })]);
+    fixture.simulation.send_message(derive_test_key("api"), Envelope::new(get_gateway(CLIENT), &request));
+
+    let member = parse_member(CLIENT);
+    let call =
+        if is_resumed { Call::ResumeOrder { member, order } } else { Call::SubmitOrder { member, order } };
+    fixture.send_call(CLIENT, call).unwrap();
+    fixture.committee.set_halted(false);
+
+    fixture.wait_for_state("a", OrderStatus::is_final)
+}
+
+#[test]
+fn trade_an_order_that_was_held_in_a_halt_only_within_its_lifetime() {
+    let expired = OrderState::Failed { failure: Failure::Expired, is_final: true };
+
+    assert_eq!(hold_order_in_halt(19_000, false), expired);
+    assert!(matches!(hold_order_in_halt(60_000, false), OrderState::Traded(_)));
+    assert_eq!(hold_order_in_halt(60_000, true), expired, "a resumed order has outlasted its lease");
+}
+
+#[test]
+fn continue_an_order_of_a_gateway_that_has_restarted_twice_in_a_long_halt() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.committee.set_halted(true);
+    fixture.run_for(36_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(300);
+    fixture.committee.set_halted(false);
+    fixture.set_venues_paused(false);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
 fn send_at_start(fixture: &mut Fixture, states: &[bool]) {
     fixture.simulation.restart_node(get_gateway(CLIENT));
     let calls = states.iter().map(|&is_on| Call::SetKillSwitch { member: parse_member(CLIENT), is_on });

@@ -331,6 +331,35 @@ fn keep_a_standbys_controls_if_a_process_with_an_earlier_change_returns() {
     assert_eq!(fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }), Ok(expected));
 }
 
+#[test]
+fn keep_a_standbys_controls_from_a_halt_although_five_nodes_clocks_are_ahead() {
+    let (mut fixture, gateway) = (Fixture::new_funded(16), get_gateway(CLIENT));
+    fixture.committee.set_halted(true);
+    set_disconnected(&mut fixture, true);
+    fixture.simulation.restart_node(gateway);
+    set_controls(&mut fixture, false);
+    let primary = fixture.simulation.detach_process(gateway);
+    set_disconnected(&mut fixture, false);
+    // The standby's host clock is behind.
+    fixture.simulation.restart_node(gateway);
+    let expected = set_controls(&mut fixture, true);
+    let lying_nodes = fixture.network.configuration.settlement_nodes[..5].to_vec();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let Ok(vireo_runtime::RegisterResponse::Versions { request_id, versions, .. }) = envelope.decode()
+            && lying_nodes.contains(sender)
+        {
+            let response =
+                vireo_runtime::RegisterResponse::Versions { request_id, versions, unix_time_ms: u64::MAX };
+            *envelope = vireo_protocol::wire::Envelope::new(envelope.peer, &response);
+        }
+        true
+    });
+
+    fixture.simulation.attach_process(gateway, primary);
+
+    assert_eq!(fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }), Ok(expected));
+}
+
 /// A standby reports an order as finally cancelled, and stops. Returns the order's failure at the replaced process.
 fn return_replaced_process(lost_disk_count: usize, register_delay_ms: u64) -> Failure {
     let (mut fixture, gateway) = (Fixture::new_funded(19), get_gateway(CLIENT));

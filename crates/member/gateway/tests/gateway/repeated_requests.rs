@@ -210,9 +210,7 @@ fn sign_no_quote_for_a_declined_request_on_an_empty_disk_that_starts_from_an_old
     }
 }
 
-#[test]
-#[should_panic(expected = "an ended request is quoted")]
-fn sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum() {
+fn check_decline_in_halt_without_quorum(does_halt_end: bool) {
     let mut fixture = create_signed_order().0;
     fixture.run_for(3_000);
     fixture.committee.set_halted(true);
@@ -222,8 +220,19 @@ fn sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_with
     assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
     fixture.simulation.crash_node(get_gateway(DEALER));
     fixture.simulation.set_message_filter(|_, _| true);
+    fixture.committee.set_halted(!does_halt_end);
 
     check_request_stays_ended(&mut fixture, &order, true);
+}
+
+#[test]
+fn sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_without_a_quorum() {
+    check_decline_in_halt_without_quorum(false);
+}
+
+#[test]
+fn sign_no_quote_on_an_empty_disk_for_a_request_that_was_declined_in_a_halt_that_has_ended() {
+    check_decline_in_halt_without_quorum(true);
 }
 
 #[test]

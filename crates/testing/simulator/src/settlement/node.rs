@@ -196,10 +196,13 @@ impl SettlementNode {
         let peer = DIRECTORY.configuration.settlement_nodes.iter().position(|key| *key == sender);
         match envelope.channel {
             Channel::Register => {
-                // A lying node stores nothing.
+                let unix_time_ms = self.get_now(now_ms).wall_time_ms;
+                // A lying node stores nothing, and its clock is far ahead.
                 let response = match self.faulty_behavior {
-                    Some(_) => vireo_runtime::Registers::default().handle_request(envelope),
-                    None => self.committee.borrow_mut().disks[self.index].registers.handle_request(envelope),
+                    Some(_) => vireo_runtime::Registers::default().handle_request(u64::MAX, envelope),
+                    None => self.committee.borrow_mut().disks[self.index]
+                        .registers
+                        .handle_request(unix_time_ms, envelope),
                 };
                 outbox.envelopes.extend(response);
                 None
