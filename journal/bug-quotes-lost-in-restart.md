@@ -20,4 +20,8 @@
   A retention time of their own would either pin many segments or rewrite the notices for ever on an idle node. So the log is pruned only up to their latest snapshot, and a new one is written once the logged batches have four times its size.
   That adds at most a quarter to the bytes of logged batches, and keeps up to four times the notices' size of older log. A restarted node seals every batch that it recovers unexpired, since it cannot know who was connected.
   `gateway::archive_the_quotes_of_a_trade_whose_venue_restarted_while_its_gateway_was_down`, `…_whose_venue_pruned_its_log_between_restarts` and `…_whose_batch_expired_while_its_venue_and_gateway_were_down` test it.
+- **A partition from all nodes:** the same tester saw a claim without quotes in 2 of 6 runs with a partition of 50 s, before the fix of the partition above. That script lost no quotes in 25 runs of the same build and 24 of a later one, with
+  partitions of 30 to 90 s, so the cause of those two is unknown. But a developer found that only one node kept the notice. The transport closes a partitioned connection only if it carries data, and only the coordinator sent any.
+  With that node stopped, the quotes were lost on real processes. Each signer now sends an empty message to the gateways of its recent trades, at most once in 2 s.
+  `gateway::archive_the_quotes_of_a_claim_whose_coordinator_stops_during_a_partition_of_its_gateway` tests it.
 - **Test:** `gateway::archive_the_quotes_of_a_trade_that_settled_while_its_gateway_was_down`, and the same for a claim.

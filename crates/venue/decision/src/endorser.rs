@@ -241,6 +241,7 @@ impl Endorser {
         certificate: Arc<DecisionCertificate>,
     ) -> Option<u64> {
         let batch = self.store.set_certificate(context.now_ms, certificate.clone())?;
+        self.missed_notices.request_probes(context, batch);
         let leaves = batch.trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
         let defences = match &batch.sealed {
             Some(sealed) => DefenceBatch::from_manifest(certificate, &sealed.manifest, sealed.seal),
@@ -316,6 +317,7 @@ impl Endorser {
                 self.missed_notices.add_batch(context, ledger_time_ms, batch);
             }
         });
+        self.missed_notices.send_due_probes(context);
         self.losses.remove_expired(ledger_time_ms);
     }
 

@@ -21,6 +21,8 @@ use crate::{
 
 /// Past this size, a gateway's oldest notices are dropped.
 const MAX_BYTES_PER_GATEWAY: usize = 4 << 20;
+/// The least time between two probes. A probe and the transport's timeout end long before a batch expires.
+const PROBE_INTERVAL_MS: u64 = 2_000;
 /// A snapshot is written once the batches that were logged since the previous one have this many times its size.
 const LOG_BYTES_PER_SNAPSHOT_BYTE: usize = 4;
 
@@ -56,6 +58,9 @@ pub(crate) struct MissedNotices {
     /// When the current connection of each gateway was established.
     connection_times_ms: HashMap<PublicKey, u64>,
     gateways: BTreeMap<PublicKey, GatewayNotices>,
+    /// The gateways whose clients have had a trade certified since the latest probe.
+    unprobed_gateways: BTreeSet<PublicKey>,
+    next_probe_ms: u64,
     /// An earlier process has handled the batches that expired before this ledger time.
     pub recovered_cursor_ms: u64,
     /// The retention key of this process's latest snapshot. Later notices have no lower one.
@@ -73,6 +78,24 @@ impl MissedNotices {
 
     pub fn handle_disconnect(&mut self, peer: &PublicKey) {
         self.connection_times_ms.remove(peer);
+    }
+
+    /// Records that `batch` has just been certified.
+    pub fn request_probes(&mut self, context: &Context, batch: &SignedBatch) {
+        let gateways = batch.trades.iter().filter_map(|trade| context.committee.find_gateway(&trade.client));
+        self.unprobed_gateways.extend(gateways);
+    }
+
+    /// Sends an empty message to the gateways of recent trades, since the transport closes a partitioned connection
+    /// only if it carries data. Otherwise only the coordinator would keep their notices.
+    pub fn send_due_probes(&mut self, context: &mut Context) {
+        if context.now_ms < self.next_probe_ms {
+            return;
+        }
+        self.next_probe_ms = context.now_ms + PROBE_INTERVAL_MS;
+        for gateway in std::mem::take(&mut self.unprobed_gateways) {
+            context.send(gateway, &ToMember::Unmatched(Vec::new()));
+        }
     }
 
     /// Keeps the notices of the clients whose gateways have not been connected ever since the batch was certified.

@@ -215,6 +215,15 @@ impl Simulation {
         self.side_indexes.clear();
     }
 
+    /// Closes any connection between two running nodes, as the transport does once a message stays unacknowledged.
+    pub fn close_connection(&mut self, key: PublicKey, peer: PublicKey) {
+        for (key, peer) in [(key, peer), (peer, key)] {
+            if self.connections.remove(&(key, peer)) {
+                self.push_input(key, Input::Disconnected(peer));
+            }
+        }
+    }
+
     /// Stops the core from running. Its inputs accumulate, and its clock goes on.
     pub fn pause_node(&mut self, key: PublicKey) {
         self.get_process(key).is_paused = true;

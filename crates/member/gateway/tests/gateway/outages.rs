@@ -271,6 +271,51 @@ fn trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_
     }
 }
 
+#[test]
+fn archive_the_quotes_of_a_claim_whose_coordinator_stops_during_a_partition_of_its_gateway() {
+    let (mut fixture, gateway) = (Fixture::new(4).with_auction_archive().fund_members(), get_gateway(CLIENT));
+    let decision_nodes = list_decision_nodes(&fixture);
+    // A gateway that has checked the daily prices is connected to every decision node.
+    for &node in &decision_nodes {
+        let message = vireo_market::messages::ToVenue::FetchDecisions { claims: Vec::new() };
+        fixture.simulation.send_message(gateway, vireo_protocol::wire::Envelope::new(node, &message));
+    }
+    fixture.run_for(3_000);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Optimistic)).unwrap();
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    let (sender, senders) = std::sync::mpsc::channel();
+    fixture.simulation.set_message_filter(move |key, envelope| {
+        if envelope.peer == gateway {
+            _ = sender.send(*key);
+        }
+        *key != gateway && envelope.peer != gateway
+    });
+
+    // Only a node that sends something notices the partition. The first is the coordinator, with the notice.
+    let mut coordinator = None;
+    for _ in 0..20 {
+        fixture.run_for(3_000);
+        for node in senders.try_iter().filter(|node| decision_nodes.contains(node)) {
+            coordinator.get_or_insert(node);
+            fixture.simulation.close_connection(node, gateway);
+        }
+    }
+    fixture.simulation.crash_node(coordinator.unwrap());
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(10_000);
+    fixture.simulation.crash_node(gateway);
+
+    let events = fixture.committee.list_events();
+    let trades = Vec::from_iter(events.iter().filter_map(|event| match event {
+        Event::ClaimAccepted { effects, .. } => Some(&**effects),
+        _ => None,
+    }));
+    assert_eq!(trades.len(), 1);
+    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    assert!(!notices.is_empty(), "only the coordinator has kept the quotes");
+}
+
 fn list_decision_nodes(fixture: &Fixture) -> Vec<vireo_crypto::PublicKey> {
     fixture.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes).collect()
 }
