@@ -1,6 +1,6 @@
 # A worse quote won for seconds after the best dealer's gateway had returned on a lost disk
 
-**Found by** the simulator, in 9 of 3,200 seeds: 50484, 50520, 50926, 51280, 51583, 52519, 52659, 53070 and 53163.
+**Found by** the simulator, in 9 of 3,200 seeds: 50484, 50520, 50926, 51280, 51583, 52519, 52659, 53070 and 53163. The 20 failures of seeds 60000 to 69999 also pass with the fix.
 
 **Symptom.** An order from over 3 s after that gateway's restart settled at a worse price, and the best dealer never saw its request.
 
@@ -20,6 +20,9 @@ but a quote from before the restart could then trade under the wrong id.
 
 **Cost.** An order that meets the withholding takes the quote timeout plus 3 s longer for each repeat, usually one. It used to trade at once without that dealer. An order with under two quote timeouts
 plus 13 s left is not repeated, as for any late gateway.
+
+On real processes at 50 orders/s for 30 s, one of two dealers' gateways was wiped once and rolled back once. The share of orders at the best quote rose from 95% to 100%, and the p90 of their overhead from 0.7 s to 4.6 s.
+That is one run of each version on a loaded machine, the second with an optimized development build.
 
 **Tests.** In `repeated_requests.rs`, the three that start with `keep_the_best_quote_for`. `sign_no_quote_for_a_declined_short_attempt_on_an_empty_disk_that_starts_from_an_old_header` checks
 that the logged bound uses the same expiry.
