@@ -15,10 +15,15 @@ if the deciding attempt took over 4 s, or a lossy link had caused a signed timeo
 
 | Finding | Was excused by | Is excused by |
 | --- | --- | --- |
-| An order with the default lifetime expires | A possible halt of any length, or any restart of its gateway | An older disk of its gateway, or an outage beyond the promised quote timeout plus 3 s |
-| A short-lived order expires | Any fault, or any faulty node, even one that tells no lie | A fault other than the issuer's, or a lie that delays. One lying coordinator or prover can use up a lifetime of 3 s, and the first oracle had no such orders. |
+| An order with the default lifetime expires | A possible halt of any length, or any restart of its gateway | An older disk of its gateway, or a single outage beyond the promised quote timeout plus 3 s |
+| A short-lived order expires | Any fault, or any faulty node, even one that tells no lie | A fault within its lifetime, or a lie that delays, of a node that it uses. One lying coordinator or prover can use up a lifetime of 3 s, and the first oracle had no such orders. |
 | A better quote is missed | Any fault of that dealer's gateway. The times and timeouts of all attempts counted. | That fault only if the deciding attempt outlasted the quote timeout. Only that attempt's time and timeout count. |
 | A repeated order conflicts with its own terms | Any forged trade and a lost disk | Only a forged trade without the memo's salt. The terms are then on no disk and on the ledger only as commitments, so no gateway can compare them. |
+
+The first version summed a gateway's outages, which an independent model reviewer found too loose.
+
+**One new excuse.** In seed 82814, a halt kept a wiped gateway from catching up for 2 s after its restart. The oracle counted the recovery from the restart, so it missed that the fault
+reached a short-lived order 1.1 s after the halt. That is [an open limit](bug-withheld-requests-lost-the-best-quote.md). Such a halt now counts as the gateway's fault, for short lifetimes only.
 
 **Cost.** None for the product.
 

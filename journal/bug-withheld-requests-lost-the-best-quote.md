@@ -24,5 +24,9 @@ plus 13 s left is not repeated, as for any late gateway.
 On real processes at 50 orders/s for 30 s, one of two dealers' gateways was wiped once and rolled back once. The share of orders at the best quote rose from 95% to 100%, and the p90 of their overhead from 0.7 s to 4.6 s.
 That is one run of each version on a loaded machine, the second with an optimized development build.
 
-**Tests.** In `repeated_requests.rs`, the three that start with `keep_the_best_quote_for`. `sign_no_quote_for_a_declined_short_attempt_on_an_empty_disk_that_starts_from_an_old_header` checks
+**Open.** Such a short-lived order still trades without the dealer. The gateway cannot tell its request from one that an earlier process declined, and an order with the shortest lifetime has 1 s to spare,
+less than the withholding lasts. So it must either lose that quote or expire. `keep_the_best_quote_for_a_short_lived_order_that_may_predate_a_disk_loss` is expected to fail.
+A signed request for an immediate repeat would help lifetimes from about 4 s. It was not built.
+
+**Tests.** In `repeated_requests.rs`, the other three that start with `keep_the_best_quote_for`. `sign_no_quote_for_a_declined_short_attempt_on_an_empty_disk_that_starts_from_an_old_header` checks
 that the logged bound uses the same expiry.

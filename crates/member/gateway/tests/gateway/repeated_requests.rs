@@ -347,6 +347,12 @@ fn keep_the_best_quote_for_an_order_that_may_predate_a_disk_loss() {
     check_best_quote_after_disk_loss(create_replicated_fixture(), 300, None);
 }
 
+#[test]
+#[should_panic(expected = "left: Some(\"dealer-0\")")]
+fn keep_the_best_quote_for_a_short_lived_order_that_may_predate_a_disk_loss() {
+    check_best_quote_after_disk_loss(create_replicated_fixture(), 300, Some(3_000));
+}
+
 /// The copies at the settlement nodes then name an expiry that every attempt of the recovery precedes.
 #[test]
 fn keep_the_best_quote_for_an_order_that_follows_a_disk_loss_at_the_end_of_a_halt() {

@@ -27,7 +27,7 @@ use vireo_protocol::{
 use vireo_prover::CertifiedBatch;
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
 
-use self::{claims::Claims, exposure::Exposure, notes::Notes, privacy::Scanner};
+use self::{claims::Claims, exemptions::SentAttempt, exposure::Exposure, notes::Notes, privacy::Scanner};
 use crate::{
     Counter, Plan,
     directory::{DIRECTORY, get_member, get_name},
@@ -71,8 +71,8 @@ pub struct Oracle {
     pub trading_start_ms: u64,
     /// When the ledger accepted each order's trade, by order id.
     acceptance_times_ms: BTreeMap<String, u64>,
-    /// The digest of each attempt and when it was first sent, oldest first, by order id.
-    attempts: BTreeMap<String, Vec<(Digest, u64)>>,
+    /// Oldest first, by order id.
+    attempts: BTreeMap<String, Vec<SentAttempt>>,
 }
 
 impl Oracle {
@@ -132,9 +132,11 @@ impl Oracle {
                 Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
                     for order in orders.into_iter().map(Arc::unwrap_or_clone) {
                         let order_id = order.request.terms.reference.clone();
+                        let venues = order.get_authorization().venues.clone();
                         if let Some(digest) = self.notes.record_order(order) {
                             let attempts = self.attempts.entry(order_id.clone()).or_default();
-                            attempts.push((digest, self.recorder.get_time_ms()));
+                            let sent_ms = self.recorder.get_time_ms().saturating_sub(self.trading_start_ms);
+                            attempts.push(SentAttempt { digest, sent_ms, venues });
                             self.check_new_attempt(&order_id)?;
                         }
                     }

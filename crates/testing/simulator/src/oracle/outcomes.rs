@@ -3,7 +3,7 @@
 use vireo_gateway::api::{Balances, Failure, OrderState, OrderStatus, TradeStage, TradeStatus};
 use vireo_protocol::compute_order_nullifier;
 
-use super::{Oracle, notes::Holdings};
+use super::{Oracle, SentAttempt, notes::Holdings};
 use crate::{
     Counter, Promise,
     directory::{DIRECTORY, LYING_DEALER, YEN_FX_ID, get_key, get_keys, get_name},
@@ -58,7 +58,7 @@ impl Oracle {
         let has_lying_dealer = planned.get_prices(LYING_DEALER).is_some();
         // A timeout needs one missing answer, and a tradable order must have lost every quote that could fill it.
         let last_attempt = self.attempts.get(&planned.order.order_id).and_then(|attempts| attempts.last());
-        let is_disturbed = last_attempt.is_some_and(|(digest, _)| {
+        let is_disturbed = last_attempt.is_some_and(|SentAttempt { digest, .. }| {
             planned.order.dealers.iter().any(|dealer| self.can_lose_quote(dealer.as_str(), planned, digest))
                 && planned.list_eligible_dealers().all(|dealer| {
                     !self.is_reliable(dealer, planned) || self.can_lose_quote(dealer, planned, digest)
