@@ -34,6 +34,29 @@ two a half second: Tokio's budget let the client's task forward only that many i
 Most rows of that run came later, at most 0.9 s short, while the machine worked off the backlog. Two runs without a fault, on 12 and 8 cores, had 688 and 899 short rows before the second change.
 With both changes, on `5b345dd`, `kill-everything` had 2,215 short rows and a run on 8 cores 1,032. So the second change showed no gain in one run each.
 
+**The polled node.** A build with timestamps at each stage ran `kill-everything` three times on an idle machine with AVX2. The table has the mean delays of the short rows in ms,
+each taken from the last claim of its gateway and block. The time until a block's certificate does not count, since the window starts after it.
+
+| The load driver | Short rows | From the median node's certificate to the gateway | Until applied | Until the client's next poll | To the client | To its record | Rows in which the first stage was the longest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 1,598 | 552 | 69 | 103 | 58 | 35 | 1,278 |
+| Encoding its history outside the lock | 1,990 | 469 | 160 | 91 | 30 | 27 | 1,172 |
+| The same, with 16 threads instead of 7 | 314 | 710 | 19 | 61 | 6 | 12 | 314 |
+
+So the client was not the cause, and neither change of the driver was kept. In most of those blocks the gateway got its receipts when the *slowest* node had the certificate, 370 to 680 ms after the median one.
+It polled a single node, and left a stalled one only when its next audit, up to 700 ms later, found new records. Why those nodes stalled was not traced, but any five may.
+
+A gateway now polls a second node once no record has arrived for 150 ms, and moves to it if it answers first. While records keep arriving it polls one node, as before.
+
+- **Cost:** an idle gateway sends twice as many polls, and gets the first response after a pause twice.
+- **Failed attempts:** with a fixed delay, the copies saturated a simulated link that records filled to about 80%, and the mean lag rose from 0.2 to 8.8 s. Scaling the delay by the latest audit's latency reacted too late: 4.5 s at 70%.
+  It is now at least twice the latency of a large response, and no second poll starts during a backlog or after a timeout.
+- **Remaining cost:** at about 80% that link still falls seconds behind, and at 55% after a burst of four blocks. Without the second poll it did so at 80% after such a burst, and in one run of four at 70%.
+- **Tests:** `ledger-client::deliver_a_record_within_250_ms_although_the_polled_node_stalls`, `poll_one_node_while_records_keep_arriving` and `keep_up_with_records_that_fill_two_thirds_of_a_slow_link`.
+
+**The 30 to 39 s to a match** at p99 in those runs are the backlog. About 500 and 300 trades a second reached the ledger from 25 to 35 s, and 1,300 to 2,200 from then on, with mostly 3 to 20% of the CPU idle.
+The driver backs off exponentially after `overloaded`, so some orders wait until the backlog is gone.
+
 **Not fixed** for a gateway that is paused or short of CPU. The client's view can be made whole only by holding back a final receipt, or by letting the ledger wait for a member
 ([both rejected](claim-windows.md#a-late-reader)). A faster gateway would narrow the gap but not close it. The watcher needs only the second half of a window.
 The stall after a gateway's lost disk, which caused gaps of seconds, [is fixed](bug-resubmission-blocks-events.md).

@@ -34,8 +34,12 @@ use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 /// How long the remaining nodes get to report a later header once a quorum has answered, and the resend interval.
 const HEADER_ROUND: Duration = Duration::from_millis(300);
 const CHANGE_RESEND_INTERVAL: Duration = Duration::from_secs(10);
-const CLIENT_OPTIONS: ClientOptions =
-    ClientOptions { max_wait_ms: 1_000, audit_interval_ms: 1_000, poll_interval_ms: 0 };
+const CLIENT_OPTIONS: ClientOptions = ClientOptions {
+    max_wait_ms: 1_000,
+    audit_interval_ms: 1_000,
+    poll_interval_ms: 0,
+    backup_poll_delay_ms: None,
+};
 /// A page of trades has about 2 MiB, which a node returns in one response.
 const RECEIPTS_PER_PAGE: u64 = 2_048;
 const MAX_READERS: u64 = 32;

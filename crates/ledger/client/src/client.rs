@@ -37,6 +37,8 @@ const MAX_LATE_REQUESTS: usize = 1_024;
 /// The least time between two requests for one purpose, unless the first returned something new.
 const RETRY_DELAY_MS: u64 = 50;
 const MAX_RECORDS_PER_READ: u32 = 4_096;
+/// The latency of a response with at most this many records is the wait for them, and says nothing of the link.
+const MAX_SMALL_RESPONSE_RECORDS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -46,15 +48,23 @@ pub struct ClientOptions {
     pub audit_interval_ms: u64,
     /// The least time between two polls. Several blocks then share one response.
     pub poll_interval_ms: u64,
+    /// A second node is polled too once no record has arrived for this long, since the first may have stalled.
+    /// See `journal/bug-short-windows-of-late-readers.md`.
+    pub backup_poll_delay_ms: Option<u64>,
 }
 
 impl ClientOptions {
     pub fn for_gateway() -> Self {
-        Self { max_wait_ms: 400, audit_interval_ms: 700, poll_interval_ms: 0 }
+        Self {
+            max_wait_ms: 400,
+            audit_interval_ms: 700,
+            poll_interval_ms: 0,
+            backup_poll_delay_ms: Some(150),
+        }
     }
 
     pub fn for_venue() -> Self {
-        Self { max_wait_ms: 700, audit_interval_ms: 2_000, poll_interval_ms: 100 }
+        Self { max_wait_ms: 700, audit_interval_ms: 2_000, poll_interval_ms: 100, backup_poll_delay_ms: None }
     }
 }
 
@@ -62,6 +72,8 @@ impl ClientOptions {
 enum Purpose {
     /// The long poll that follows the subscribed streams.
     Poll,
+    /// The same at another node. See [`ClientOptions::backup_poll_delay_ms`].
+    BackupPoll,
     Audit,
     /// A call of [`LedgerClient::read`], by the id that it returned.
     Read(u64),
@@ -381,6 +393,10 @@ impl LedgerClient {
                     let result = Err(ReadError::Timeout { timeout_ms });
                     updates.push(LedgerUpdate::Read { request_id, result });
                 }
+                // It would only duplicate the pages of a backlog, on a link that may be slow.
+                (Purpose::BackupPoll, _) if !self.subscription.is_current() => {
+                    self.postpone_backup_poll(now_ms, 0)
+                }
                 _ => self.send_request(now_ms, purpose),
             }
         }
@@ -470,8 +486,26 @@ impl LedgerClient {
         self.tasks.insert(purpose, Task { node_index, due_ms: now_ms, outstanding_request_id: None, read });
     }
 
+    /// Replaces the task of `purpose`, and ignores the response to its outstanding request.
+    fn restart_poll(&mut self, purpose: Purpose, node_index: usize, due_ms: u64) {
+        let task = Task { node_index, due_ms, outstanding_request_id: None, read: None };
+        if let Some(request_id) =
+            self.tasks.insert(purpose, task).and_then(|task| task.outstanding_request_id)
+        {
+            self.sent_requests.remove(&request_id);
+        }
+    }
+
+    fn postpone_backup_poll(&mut self, now_ms: u64, min_delay_ms: u64) {
+        if let Some(delay_ms) = self.options.backup_poll_delay_ms {
+            // Its node is selected with each request.
+            self.restart_poll(Purpose::BackupPoll, 0, now_ms + delay_ms.max(min_delay_ms));
+        }
+    }
+
     fn send_request(&mut self, now_ms: u64, purpose: Purpose) {
         let request_id = self.allocate_id();
+        let polled_index = self.tasks.get(&Purpose::Poll).map(|poll| poll.node_index);
         let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
         let (pacer, max_wait_ms) = (&mut self.pacers[purpose.get_pacer_index()], self.options.max_wait_ms);
         if let Some(Read { query, answered_heights: Some(_), .. }) = &task.read {
@@ -496,9 +530,13 @@ impl LedgerClient {
                 && now_ms >= previous.attempt.get_deadline_ms()
             {
                 pacer.record_timeout(&previous.attempt);
+                self.subscription.record_timeout();
             }
             self.nodes.record_failure(now_ms, task.node_index);
             task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
+        }
+        if purpose == Purpose::BackupPoll {
+            task.node_index = self.nodes.select_other_node(now_ms, polled_index, &mut self.rng);
         }
         let query = match &task.read {
             Some(read) => read.query.clone(),
@@ -533,6 +571,7 @@ impl LedgerClient {
                     .is_some() =>
             {
                 self.add_task(now_ms, Purpose::Audit, None);
+                self.postpone_backup_poll(now_ms, 0);
             }
             Err(ResponseError::UnknownChange) => {
                 self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
@@ -625,7 +664,9 @@ impl LedgerClient {
         let is_available = !matches!(result, Ok(ReadResult::Unavailable | ReadResult::Unauthorized));
         let verified = result.and_then(|result| match sent.purpose {
             _ if !is_available || !self.tasks.contains_key(&sent.purpose) => Ok(()),
-            Purpose::Poll | Purpose::Audit => self.apply_records(now_ms, &sent.request, result, updates),
+            Purpose::Poll | Purpose::BackupPoll | Purpose::Audit => {
+                self.apply_records(now_ms, &sent.request, result, updates)
+            }
             Purpose::Read(request_id) => {
                 self.verifier.verify_read(now_ms, &sent.request.query, result).map(|read| {
                     let latest_header = self.get_header().copied();
@@ -670,14 +711,23 @@ impl LedgerClient {
                 task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
             }
         }
-        if sent.purpose == Purpose::Audit
-            && is_valid
-            && has_new_records
-            && let Some(poll) = self.tasks.get_mut(&Purpose::Poll)
-        {
-            // The polled node is behind the audited one, or withholds records.
-            *poll = Task { node_index, due_ms: now_ms, outstanding_request_id: None, read: None };
+        if !(is_valid && has_new_records) {
+            return;
         }
+        // Unless the records are its own, the polled node is behind the other one, or withholds them.
+        match (sent.purpose, self.tasks.get_mut(&Purpose::Poll)) {
+            (Purpose::Audit, Some(poll)) => {
+                *poll = Task { node_index, due_ms: now_ms, outstanding_request_id: None, read: None }
+            }
+            (Purpose::BackupPoll, _) => self.restart_poll(Purpose::Poll, node_index, now_ms),
+            _ => {}
+        }
+        // If the link has limited this response, a second copy of the next one would delay that too.
+        let latency_ms = now_ms.saturating_sub(sent.attempt.sent_ms);
+        self.postpone_backup_poll(
+            now_ms,
+            if updates.len() > MAX_SMALL_RESPONSE_RECORDS { 2 * latency_ms } else { 0 },
+        );
     }
 
     fn apply_records(

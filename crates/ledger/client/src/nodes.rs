@@ -18,9 +18,15 @@ impl NodeSelector {
 
     /// Returns a random node among those not avoided, or else the one whose failure is oldest.
     pub fn select_node(&self, now_ms: u64, rng: &mut impl Rng) -> usize {
-        let threshold_ms = self.avoided_until_ms.into_iter().fold(u64::MAX, u64::min).max(now_ms);
-        let candidates =
-            (0..SETTLEMENT_NODE_COUNT).filter(|&index| self.avoided_until_ms[index] <= threshold_ms);
+        self.select_other_node(now_ms, None, rng)
+    }
+
+    /// Like [`Self::select_node`], among the nodes other than `excluded_index`.
+    pub fn select_other_node(&self, now_ms: u64, excluded_index: Option<usize>, rng: &mut impl Rng) -> usize {
+        let indexes = (0..SETTLEMENT_NODE_COUNT).filter(|&index| Some(index) != excluded_index);
+        let threshold_ms =
+            indexes.clone().map(|index| self.avoided_until_ms[index]).fold(u64::MAX, u64::min).max(now_ms);
+        let candidates = indexes.filter(|&index| self.avoided_until_ms[index] <= threshold_ms);
         candidates.choose(rng).expect("the minimum is a candidate")
     }
 }

@@ -15,16 +15,27 @@ pub(crate) struct Subscription {
     /// A header, with the confirmed record counts at it that delivery has not reached yet.
     target: Option<(Header, Vec<Cursor>)>,
     complete_height: u64,
+    /// Whether no read has timed out since the latest [`LedgerUpdate::Complete`].
+    is_prompt: bool,
 }
 
 impl Subscription {
     pub fn add_cursor(&mut self, cursor: Cursor) {
         self.next_sequences.insert(cursor.stream, cursor.sequence);
-        (self.target, self.complete_height) = (None, 0);
+        (self.target, self.complete_height, self.is_prompt) = (None, 0, false);
     }
 
     pub fn get_stream_count(&self) -> usize {
         self.next_sequences.len()
+    }
+
+    pub fn record_timeout(&mut self) {
+        self.is_prompt = false;
+    }
+
+    /// Returns whether there are streams, and nothing indicates a backlog of their records.
+    pub fn is_current(&self) -> bool {
+        self.is_prompt && self.target.is_none() && !self.next_sequences.is_empty()
     }
 
     pub fn list_cursors(&self) -> Vec<Cursor> {
@@ -100,7 +111,7 @@ impl Subscription {
         let Some((header, ends)) = &mut self.target else { return };
         ends.retain(|end| self.next_sequences[&end.stream] < end.sequence);
         if ends.is_empty() {
-            self.complete_height = header.height;
+            (self.complete_height, self.is_prompt) = (header.height, true);
             updates.push(LedgerUpdate::Complete(*header));
             self.target = None;
         }

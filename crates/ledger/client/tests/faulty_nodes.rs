@@ -30,6 +30,12 @@ struct Fixture {
     link_rate: Option<usize>,
     /// The responses in transit, each with its remaining bytes.
     transfers: Vec<(Envelope, usize)>,
+    /// The node that last answered a poll with a record.
+    source_node: Option<PublicKey>,
+    /// A node whose responses stay in transit.
+    stalled_node: Option<PublicKey>,
+    /// The records in all answers to polls so far.
+    sent_record_count: usize,
 }
 
 impl Fixture {
@@ -51,6 +57,9 @@ impl Fixture {
             updates: Vec::new(),
             link_rate: None,
             transfers: Vec::new(),
+            source_node: None,
+            stalled_node: None,
+            sent_record_count: 0,
         }
     }
 
@@ -85,6 +94,16 @@ impl Fixture {
                     let response =
                         if index < SETTLEMENT_FAULT_BOUND { (self.fault)(response) } else { Some(response) };
                     if let Some(response) = response {
+                        if let LedgerResponse::Read {
+                            result: ReadResult::Records { blocks, counts: None },
+                            ..
+                        } = &response
+                            && !blocks.is_empty()
+                        {
+                            self.source_node = Some(*key);
+                            self.sent_record_count +=
+                                blocks.iter().map(|block| block.records.len()).sum::<usize>();
+                        }
                         let envelope = Envelope::new(*key, &response);
                         self.transfers.push((envelope.clone(), envelope.payload.len()));
                     }
@@ -93,6 +112,9 @@ impl Fixture {
             let share_bytes =
                 self.link_rate.map_or(usize::MAX, |rate| 10 * rate / self.transfers.len().max(1));
             self.transfers.retain_mut(|(envelope, remaining_bytes)| {
+                if Some(envelope.peer) == self.stalled_node {
+                    return true;
+                }
                 *remaining_bytes = remaining_bytes.saturating_sub(share_bytes);
                 if *remaining_bytes == 0 {
                     self.updates.extend(self.client.handle_message(self.now_ms, envelope));
@@ -346,6 +368,72 @@ fn deliver_a_backlog_over_a_link_on_which_a_full_page_outlasts_the_timeout() {
     fixture.run_for(40_000);
     let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
     assert_eq!(receipts.count(), RECORD_COUNT);
+}
+
+/// Returns a fixture whose client has received each of `deposits`, at intervals of 100 ms, after an idle second.
+fn create_following_fixture(seed: u8, deposits: &[Submission]) -> Fixture {
+    let mut fixture = Fixture::new(seed, Box::new(Some));
+    fixture.client.subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+    fixture.run_for(1_000);
+    for deposit in deposits {
+        fixture.committee.submit(deposit);
+        fixture.run_for(100);
+    }
+    fixture
+}
+
+fn create_deposits(deposit_count: usize) -> Vec<Submission> {
+    let mut network = TestNetwork::default();
+    for _ in 0..deposit_count {
+        network.create_funding("client-0", vec![(network.get_asset_id("USD"), 1)]);
+    }
+    network.deposits.into_iter().map(Submission::Payment).collect()
+}
+
+#[test]
+fn deliver_a_record_within_250_ms_although_the_polled_node_stalls() {
+    let deposits = create_deposits(12);
+    // The stall starts at each phase of the audits.
+    for (seed, earlier_count) in (0..16).zip((4..12).cycle()) {
+        let mut fixture = create_following_fixture(seed, &deposits[..earlier_count]);
+        fixture.stalled_node = fixture.source_node;
+
+        fixture.committee.submit(&deposits[earlier_count]);
+        fixture.run_for(250);
+
+        let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+        assert_eq!(receipts.count(), earlier_count + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn poll_one_node_while_records_keep_arriving() {
+    let deposits = create_deposits(40);
+
+    let fixture = create_following_fixture(1, &deposits);
+
+    // Both polls return the first record after the idle second.
+    assert!(fixture.sent_record_count <= deposits.len() + 1, "{} records", fixture.sent_record_count);
+}
+
+#[test]
+fn keep_up_with_records_that_fill_two_thirds_of_a_slow_link() {
+    let deposits = create_deposits(1_800);
+    for seed in 0..4 {
+        let mut fixture = create_following_fixture(seed, &[]);
+        fixture.link_rate = Some(200);
+
+        for block_deposits in deposits.chunks(25) {
+            for deposit in block_deposits {
+                fixture.committee.submit(deposit);
+            }
+            fixture.run_for(100);
+        }
+        fixture.run_for(1_000);
+
+        let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+        assert_eq!(receipts.count(), deposits.len(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -27,8 +27,12 @@ use crate::{
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const STATE_INTERVAL: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_secs(2);
-const CLIENT_OPTIONS: ClientOptions =
-    ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000, poll_interval_ms: 0 };
+const CLIENT_OPTIONS: ClientOptions = ClientOptions {
+    max_wait_ms: 700,
+    audit_interval_ms: 10_000,
+    poll_interval_ms: 0,
+    backup_poll_delay_ms: None,
+};
 const MAX_QUEUED_READS: usize = 16;
 /// The least interval between blocks, which converts a window into a number of blocks.
 const BUSY_BLOCK_INTERVAL_MS: u64 = 40;

@@ -18,8 +18,12 @@ use vireo_protocol::{
 };
 
 /// Only a bond withdrawal waits for the bond account's stream, and it brings the audits forward.
-const BOND_OPTIONS: ClientOptions =
-    ClientOptions { max_wait_ms: 700, audit_interval_ms: 10_000, poll_interval_ms: 0 };
+const BOND_OPTIONS: ClientOptions = ClientOptions {
+    max_wait_ms: 700,
+    audit_interval_ms: 10_000,
+    poll_interval_ms: 0,
+    backup_poll_delay_ms: None,
+};
 /// The answers to an older query of a collision are ignored.
 const MAX_COLLISION_QUERIES: usize = 256;
 
