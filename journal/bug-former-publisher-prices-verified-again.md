@@ -11,4 +11,8 @@ A first appointment keeps its signatures. A node still loads a publication with 
 
 **Cost.** Under a second appointment, a node that lacks the publication of `47127f6` gets prices only with the next one.
 
+**A regression.** An independent model tester of the storage published some prices after the upgrade, from a directory with an older publication. The command ignored the nodes' later one for its signature, and reverted a confirmed price.
+A reservation now covers the appointment too, and the command takes the earlier signature from a decision node that grants it. A lying one could therefore add discarded prices to the first publication of a second appointment,
+if its files omit them. `keep_the_prices_that_an_earlier_release_published_under_a_second_appointment` tests it.
+
 **Test.** `refuse_to_appoint_a_former_price_publisher`, `refuse_a_discarded_publication_after_a_second_appointment`.

@@ -232,6 +232,48 @@ fn refuse_to_appoint_a_former_price_publisher() {
 }
 
 #[test]
+fn keep_the_prices_that_an_earlier_release_published_under_a_second_appointment() {
+    let test = start_sandbox(2);
+    let publish_price = |row| {
+        fs::write(test.get_path("prices.csv"), format!("instrument_id,reference_price\n{row}\n")).unwrap();
+        test.run_vireo("market publish-prices --prices prices.csv --timeout 180");
+    };
+    publish_price("NOTE-0,91");
+    // That release signed a publication of any appointment as this one signs those of the first.
+    let market = read_market(&test.get_path("net/market.json")).unwrap();
+    let keys = [derive_test_keys("successor").get_account(), market.price_publisher.unwrap()];
+    let update =
+        MarketUpdate { salt: Default::default(), changes: keys.map(MarketChange::SetPricePublisher).into() };
+    let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
+    let change = test.network.load_configuration().unwrap().create_change(action, Vec::new()).unwrap();
+    write_change_file(&test.get_path("again.json"), SignedChange::new(change), Some(update)).unwrap();
+    fs::copy(test.get_path("net/genesis.json"), test.get_path("genesis.json")).unwrap();
+    for index in 0..3 {
+        test.run_vireo(&format!(
+            "change sign again.json --key net/keys/operator-{index}.key --genesis genesis.json --yes"
+        ));
+    }
+    test.run_vireo("change submit again.json");
+    let names = test.network.get_endpoints().nodes.iter().map(|node| &node.name);
+    for name in names.filter(|name| name.starts_with("decision")) {
+        let path = test.network.get_layout().get_data_directory(name).join("market-updates.json");
+        let read_content = || serde_json::from_slice::<Value>(&fs::read(&path).ok()?).ok();
+        wait_until(|| read_content().is_some_and(|content| !content["updates"][0].is_null()));
+        test.network.kill_node(name).unwrap();
+        let mut content = read_content().unwrap();
+        content["publication"] = serde_json::to_value(&market.history.publication).unwrap();
+        fs::write(&path, content.to_string()).unwrap();
+        test.network.restart_node(name).unwrap();
+    }
+
+    publish_price("NOTE-1,92");
+
+    let rows = test.read_json("market prices", 0);
+    let prices = rows.as_array().unwrap().iter().rev().take(2).map(|row| row["reference_price"].as_str());
+    assert_eq!(Vec::from_iter(prices), [Some("92"), Some("91")]);
+}
+
+#[test]
 fn submit_no_market_change_before_the_decision_nodes_have_its_update() {
     let test = start_sandbox(0);
     test.run_vireo("change propose --output change.json show-cover-prices");

@@ -32,8 +32,13 @@ pub enum MarketMessage {
 }
 
 /// Returns what the price publisher signs to let the transport key `sender` reserve `unix_ms`.
+///
+/// Only a node that has the publisher's present appointment grants it, so its publication is of that appointment.
 pub fn compute_reservation_digest(market: &Market, sender: PublicKey, unix_ms: u64) -> Digest {
-    hash("vireo/publication-reservation", &(market.asset_salt, sender, unix_ms))
+    hash(
+        "vireo/publication-reservation",
+        &(market.asset_salt, market.history.reappointment_index, sender, unix_ms),
+    )
 }
 
 impl Message for MarketMessage {

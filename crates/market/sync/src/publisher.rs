@@ -144,8 +144,11 @@ impl Publisher<'_> {
             let (reserved_ms, is_granted) = match reply {
                 MarketMessage::Stored { published_unix_ms, .. } => (published_unix_ms, true),
                 MarketMessage::Reserved { unix_ms, is_granted, publication } => {
+                    // A node that grants the reservation has this market's appointment of the publisher.
+                    let update_count =
+                        if is_decision_node && is_granted { market.get_update_count() } else { 0 };
                     let next = publication.and_then(|publication| {
-                        latest.as_ref().unwrap_or(&*market).apply_publication(publication)
+                        latest.as_ref().unwrap_or(&*market).restore_publication(publication, update_count)
                     });
                     latest = next.or(latest.take());
                     (unix_ms, is_granted)
