@@ -13,7 +13,11 @@ overwritten, every shard has been written since. A gateway consults the filter o
 **Cost.** A page after the first has 32 KiB instead of 16, a node keeps up to 16 MiB more for each gateway, and a gateway as much in memory. A disk that has missed a ring reads all pages at each start,
 and its dealers then withhold requests as after any disk loss. It also refuses some unused ids for good: under 0.3% after 10 million failures in a test of one shard, and by calculation nearly all after 100 million.
 
+**Failures from before the upgrade.** An independent model tester of the storage traded one that was older than the 131,072 of its member's log. The backfill had no id to copy, and the ring had not wrapped, so no disk consulted the filter.
+A backfill with such failures now spreads its copies over a whole ring of pages. The member's new failures stay provisional for those 1,024 writes.
+
 **Still open.** The filter has no reason and no terms, so such an order is `not_found`, and `refused` when resent. No bounded store can keep those.
 `keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.
 
-**Tests.** `trade_no_failed_order_that_is_older_than_the_ring_of_pages_on_any_disk`, `match_every_key_and_few_others_with_ten_million_failures`.
+**Tests.** `trade_no_failed_order_that_is_older_than_the_ring_of_pages_on_any_disk`, `trade_no_failed_order_that_a_version_4_log_had_evicted_after_the_loss_of_its_disk`,
+`match_every_key_and_few_others_with_ten_million_failures`.

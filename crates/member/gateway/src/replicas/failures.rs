@@ -75,6 +75,7 @@ struct FailureQueue {
     failures: BTreeMap<PublicKey, VecDeque<FinalFailure>>,
     /// The keys of `failures`.
     clients: VecDeque<PublicKey>,
+    failure_count: usize,
 }
 
 impl FailureQueue {
@@ -82,12 +83,14 @@ impl FailureQueue {
         let failures = self.failures.entry(failure.client).or_default();
         self.clients.extend(failures.is_empty().then_some(failure.client));
         failures.push_back(failure);
+        self.failure_count += 1;
     }
 
     fn pop_failure(&mut self) -> Option<FinalFailure> {
         let client = self.clients.pop_front()?;
         let failures = self.failures.get_mut(&client).expect("each queued client has failures");
         let failure = failures.pop_front();
+        self.failure_count -= 1;
         if failures.is_empty() {
             self.failures.remove(&client);
         } else {
@@ -111,6 +114,8 @@ pub(crate) struct FailureReplicas {
     written_index: u16,
     /// Whether the log has failures that no quorum has stored yet.
     pub(super) is_backfilling: bool,
+    /// The backfill lasts at least until the page with this number.
+    min_backfilled_number: u64,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
     /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
@@ -157,6 +162,10 @@ impl FailureReplicas {
         self.lacks_overwritten_pages && self.filter.may_contain_key(create_key(&compute_nullifier()))
     }
 
+    fn needs_new_page(&self) -> bool {
+        self.page.count_free_bytes() == 0 || self.page.number < self.min_backfilled_number
+    }
+
     pub(super) fn get_next_deadline_ms(&self) -> Option<u64> {
         (self.is_restored && !self.is_writing).then_some(self.next_write_ms)
     }
@@ -186,9 +195,6 @@ impl Context {
             return;
         }
         let is_first_write = !(replicas.is_restored || replicas.is_writing);
-        if is_first_write {
-            self.finished.list_failure_keys().for_each(|key| replicas.filter.insert_key(key));
-        }
         let pages = self.take_fetched_pages();
         let has_adopted_pages = !pages.is_empty();
         let copies = pages.iter().flat_map(|(_, page)| &page.failures);
@@ -211,7 +217,7 @@ impl Context {
             (replicas.is_writing, replicas.is_restored) = (false, true);
             replicas.applied_version = replicas.version;
             replicas.is_backfilling &= !replicas.page.is_backfilled;
-            replicas.next_write_ms = if is_recent && replicas.page.count_free_bytes() > 0 {
+            replicas.next_write_ms = if is_recent && !replicas.needs_new_page() {
                 (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS)
             } else {
                 self.now_ms
@@ -231,6 +237,11 @@ impl Context {
             if is_first_write && (is_new_disk || !replicas.page.is_backfilled) {
                 self.queue_logged_failures(&copied_nullifiers);
             }
+            if is_first_write {
+                self.finished
+                    .list_failure_keys()
+                    .for_each(|key| self.replicas.failures.filter.insert_key(key));
+            }
             self.write_page(self.replicas.client.create_epoch(ledger_time_ms, previous_version));
         } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
             self.write_queued_failures();
@@ -238,18 +249,33 @@ impl Context {
     }
 
     /// Queues the log's failures that are not among `copied_nullifiers`: those of an earlier release, or those whose pages
-    /// the nodes have lost.
+    /// the nodes have lost. The filter must have only the fetched shards.
     fn queue_logged_failures(&mut self, copied_nullifiers: &BTreeSet<Nullifier>) {
         let replicas = &mut self.replicas.failures;
+        let mut copied_keys = BTreeSet::from_iter(copied_nullifiers.iter().map(create_key));
         for (client, order) in self.failures.list_entries() {
             if !copied_nullifiers.contains(&order.nullifier)
                 && let Some(Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(_) }) =
                     self.finished.get(&order.nullifier)
             {
                 replicas.queue.push_failure(FinalFailure { client, order: order.clone(), fingerprint });
+                copied_keys.insert(create_key(&order.nullifier));
             }
         }
-        replicas.is_backfilling = !replicas.queue.is_empty();
+        // Only the filter can have a failure that the log has evicted, and another disk consults it only once the ring
+        // has wrapped. A disk that has read only the latest pages cannot tell which shards lack it.
+        if replicas.applied_version == 0 {
+            let first_number = replicas.page.number.max(1);
+            let find_last_number = |key| {
+                let is_stored = replicas.filter.may_contain_key(key);
+                let number = if is_stored { 0 } else { FailureFilter::find_page_number(key, first_number) };
+                number.max(PAGE_COUNT.into())
+            };
+            let evicted_keys = self.finished.list_failure_keys().filter(|key| !copied_keys.contains(key));
+            replicas.min_backfilled_number = evicted_keys.map(find_last_number).max().unwrap_or(0);
+        }
+        replicas.is_backfilling =
+            !replicas.queue.is_empty() || replicas.min_backfilled_number >= replicas.page.number.max(1);
         replicas.page.is_backfilled = !replicas.is_backfilling;
     }
 
@@ -326,15 +352,19 @@ impl Context {
 
     /// Adds queued failures to the page, and writes them as a delta if they fit.
     fn write_queued_failures(&mut self) {
-        let FailureReplicas { page, deltas, version, queue, written_failures, .. } =
+        let is_new_page = self.replicas.failures.needs_new_page();
+        let FailureReplicas { page, deltas, version, queue, written_failures, min_backfilled_number, .. } =
             &mut self.replicas.failures;
-        let is_new_page = page.count_free_bytes() == 0;
         if is_new_page {
             (page.number, page.failures) = (page.number + 1, Vec::new());
         }
         let (version, mut free_bytes) = (*version + 1, page.count_free_bytes());
         let delta_index = (version % DELTA_COUNT as u64) as usize;
+        // The queue is spread over the backfill's pages, so that a later failure is final only once all are written.
+        let later_page_count = min_backfilled_number.saturating_sub(page.number) as usize;
+        let deferred_count = queue.failure_count - queue.failure_count / (later_page_count + 1);
         while free_bytes > 0
+            && queue.failure_count > deferred_count
             && let Some(failure) = queue.pop_failure()
         {
             free_bytes = free_bytes.saturating_sub(count_bytes(&failure));
@@ -342,7 +372,7 @@ impl Context {
             deltas[delta_index].push(failure.clone());
             written_failures.push(failure);
         }
-        page.is_backfilled |= queue.is_empty();
+        page.is_backfilled |= queue.is_empty() && later_page_count == 0;
         let delta = Page { failures: deltas[delta_index].clone(), ..*page };
         if is_new_page
             || free_bytes == 0

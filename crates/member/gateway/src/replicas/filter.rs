@@ -39,6 +39,12 @@ impl FailureFilter {
         self.0.get(&position).is_some_and(|shard| bits.all(|(index, mask)| shard[index] & mask != 0))
     }
 
+    /// Returns the number of the first page from `first_number` on that carries the shard of `key`.
+    pub fn find_page_number(key: Key, first_number: u64) -> u64 {
+        let (position, page_count) = (u64::from(locate_bits(key).0), u64::from(PAGE_COUNT));
+        first_number + (position + page_count - first_number % page_count) % page_count
+    }
+
     pub fn merge_shard(&mut self, position: u16, other: &Shard) {
         self.update_shard(position).iter_mut().zip(other).for_each(|(byte, other_byte)| *byte |= other_byte);
     }

@@ -105,6 +105,48 @@ fn recover_the_failures_of_a_version_4_checkpoint() {
 }
 
 #[test]
+fn trade_no_failed_order_that_a_version_4_log_had_evicted_after_the_loss_of_its_disk() {
+    let (mut fixture, gateway, keys) =
+        (Fixture::new_funded(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+    let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
+    let compute_nullifier =
+        |id: &str| compute_order_nullifier(&network_id, &client, &keys.viewing_key.derive_order_tag(id));
+    let evicted_ids = Vec::from_iter((0..20).map(|index| format!("evicted-{index}")));
+    let finished = Vec::from_iter(evicted_ids.iter().map(String::as_str).chain(["kept"]).map(|id| {
+        (
+            *compute_nullifier(id).0.first_chunk::<16>().unwrap(),
+            Some(1u64),
+            0u8,
+            Failure::Unfunded,
+            None::<()>,
+        )
+    }));
+    let failures =
+        (vec![(client, "kept", compute_nullifier("kept"), Failure::Unfunded, 7u64)], vec![(client, 7u64)]);
+    let checkpoint = ([EMPTY_LIST; 2], finished, EMPTY_LIST, failures, [EMPTY_LIST; 4]);
+    fixture
+        .simulation
+        .restore_disk(gateway, DiskCopy::from_entries([encode(&(4u32, network_id, 1u64, 2u8, checkpoint))]));
+    // The second start continues the backfill.
+    for duration_ms in [3_000, 60_000] {
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(duration_ms);
+    }
+
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.restart_node(gateway);
+
+    for order_id in &evicted_ids {
+        let error = fixture.submit_order(&create_test_order(order_id)).err();
+        assert_eq!(error.map(|error| error.code), Some(ErrorCode::Refused), "{order_id}");
+    }
+    let orders = list_failures_after_restart(&mut fixture, None);
+    assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["kept"]);
+    fixture.submit_order(&create_test_order("new")).unwrap();
+    fixture.wait_for_settlement("new", DEALERS[1]);
+}
+
+#[test]
 fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
     let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
     let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
