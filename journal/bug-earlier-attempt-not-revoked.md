@@ -21,7 +21,7 @@ Another such review showed that a second coordinator's `Busy` counted as the ven
 has moved or was in a poll (`revoke_an_attempt_that_a_second_coordinator_has_refused_as_busy`). Counting every move or poll also held notes in auctions that are repeated for a late rival,
 and failed a test of those. [One rule for all attempts](bug-refused-attempt-not-revoked.md) has replaced that case.
 
-**Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it. It was later built with a warning to their coordinators.
+**Rejected.** Revoking released notes would void the attempts of the member's other orders, and dealers would count that against it. It was later built with a warning to their coordinators, and undone.
 Revoking at every provisional failure would be simpler, but a match that a slow venue then makes counts against the client.
 
 **Cost.** After a venue's outage, a failed order holds its notes for up to 7 s more, and one that was open at a restart for up to 10 s after it. A retry still takes other notes

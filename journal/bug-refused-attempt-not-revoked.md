@@ -14,15 +14,23 @@ binds the member that has the signed attempt, and nothing bound the signers of a
 **Fix.** Holding notes and revoking them are now separate. The one function that ends an attempt records its notes as live until its expiry, unless it was never sent or each of its venues has reported
 `no_trade` while its notes were on the ledger. A cancellation pays the notes of every live attempt. A restart takes all attempts in the log as live, so no record was added.
 
-Another order may have taken those notes. Its coordinator gets the same announcement as for a cancellation, and the payment waits for its match, so no refusal counts against the client.
+Another order may have taken those notes. The revocation then pays those that are free, since one suffices, or waits for the first that is released.
 A member that has signed `no_trade` refuses a trade of that attempt until it expires.
 
-**Rejected.** Holding the notes after every refusal makes the orders of an overloaded gateway wait for each other. The previous fix did that for some, and it is undone.
-Revoking after `no_trade` too would cost the next order an auction whenever a program cancels a failed order and replaces it.
-An expiry revokes released notes only in a halt, since an overload expires many refused orders and their attempts end with them.
+**Failed attempt.** At first the revocation also paid notes that another order held, after an announcement to that order's coordinator. An independent model tester showed two regressions without any fault, when a client replaced
+an order that had timed out and then cancelled it. A replacement with a lifetime of 4 s lost its auction and expired. One that was still being signed got no announcement, so its refused matches excluded the client.
+`trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_auction` covers both.
 
-**Cost.** A cancellation can cost another order of the member one auction, and can wait 1.5 s for that order's match. After a restart the gateway cannot warn that order's earlier coordinator.
+**Open.** While another order holds all of an attempt's notes, a member that kept the attempt can trade it. Only a spent note voids an attempt, and that voids both. So one of the two orders must give way, or
+the second must wait up to 7 s for the notes, which expires a short one without any cancellation. A ledger operation that consumes an order's nullifier would close it, and needs a new version of the rules.
+`trade_no_cancelled_order_while_another_order_holds_its_notes` is expected to fail.
+
+**Rejected.** Holding the notes after every refusal makes the orders of an overloaded gateway wait for each other. The previous fix did that for some, and it is undone.
+Revoking after `no_trade` too would delay the next order whenever a program cancels a failed order and replaces it.
+An expiry revokes released notes only in a halt, since an overload expires many refused orders, and their attempts end with them.
+
+**Cost.** The cancellation of an order that has timed out is now a payment, for whose block a next order on the same notes waits.
 A restart also revokes the notes of an order that has just failed as `quote_timeout`. A venue member keeps 40 bytes for each unexpired attempt without a trade.
 
 **Tests.** `live_attempts.rs` in `crates/member/gateway/tests/gateway`. `trade_no_attempt_of_a_cancelled_order_however_it_has_ended` ends attempts in seeded random ways, among deposits, new limits and restarts,
-and then starts every attempt that was ever sent.
+and then starts every attempt that was ever sent, except those of the open case.

@@ -171,22 +171,23 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         true
     }
 
-    /// Adds `group` to the notes of `holder`, which must have no lease and no open request. Returns whether another
-    /// holder has it too.
-    pub(crate) fn extend_reservation(&mut self, holder: H, asset: AssetId, group: GroupId) -> bool {
+    /// Returns whether `group` is free, or among the notes of `holder`.
+    pub(crate) fn is_available(&self, holder: H, asset: &AssetId, group: &GroupId) -> bool {
+        self.pools.get(asset).is_some_and(|pool| pool.notes.is_free(group))
+            || (self.reservations.get(&holder))
+                .is_some_and(|reservation| reservation.list_inputs().contains(group))
+    }
+
+    /// Adds `group`, if it is free, to the notes of `holder`, which must have no lease and no open request.
+    pub fn extend_reservation(&mut self, holder: H, asset: AssetId, group: GroupId) {
+        let Some(pool) = self.pools.get_mut(&asset).filter(|pool| pool.notes.is_free(&group)) else { return };
         let reservation = self.reservations.entry(holder).or_insert_with(|| {
             self.next_ticket += 1;
             Reservation::new(self.next_ticket - 1, Vec::new())
         });
         self.unleased_holders.insert(holder);
-        if reservation.parts.iter().any(|(_, inputs)| inputs.contains(&group)) {
-            return false;
-        }
         reservation.parts.push((Need::new(asset, 0), vec![group]));
-        let notes = &mut self.pools.entry(asset).or_default().notes;
-        let is_contended = !notes.is_free(&group);
-        notes.hold(&[group], HELD_WEIGHT + if reservation.is_matched { SPENDING_WEIGHT } else { 0 });
-        is_contended
+        pool.notes.hold(&[group], HELD_WEIGHT + if reservation.is_matched { SPENDING_WEIGHT } else { 0 });
     }
 
     pub fn is_waiting(&self, holder: H) -> bool {
@@ -243,7 +244,7 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         }
     }
 
-    /// Returns the holders without a lease that have one of the inputs of `holder`.
+    /// Returns the holders without a lease that have one of the inputs of the quote `holder`.
     pub fn list_overlapping_holders(&self, holder: H) -> Vec<H> {
         let Some(quote) = self.reservations.get(&holder).filter(|_| !self.unleased_holders.is_empty()) else {
             return Vec::new();

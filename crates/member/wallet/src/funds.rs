@@ -71,13 +71,12 @@ impl<H: Copy + Ord + Hash> Funds<H> {
         Some(funding)
     }
 
-    /// Reserves `groups` for `holder` as well, unless one of them is spent. Returns whether another holder has one.
-    pub fn extend_reservation(&mut self, holder: H, groups: &[GroupId]) -> bool {
-        let assets: Option<Vec<_>> =
-            groups.iter().map(|group| Some(self.find_group(group)?.get_asset())).collect();
-        (assets.into_iter().flatten().zip(groups)).fold(false, |is_contended, (asset, group)| {
-            self.allocator.extend_reservation(holder, asset, *group) || is_contended
-        })
+    /// Returns those of `groups` that are free or that `holder` has, with their assets, if all of `groups` are on the ledger.
+    pub fn list_available_notes(&self, holder: H, groups: &[GroupId]) -> Vec<(AssetId, GroupId)> {
+        let find_note = |group: &GroupId| Some((self.wallet.get_group(group)?.get_asset(), *group));
+        let mut notes = groups.iter().map(find_note).collect::<Option<Vec<_>>>().unwrap_or_default();
+        notes.retain(|(asset, group)| self.allocator.is_available(holder, asset, group));
+        notes
     }
 
     /// Returns whether the ledger has created all of `groups`, and has spent none.

@@ -190,7 +190,6 @@ impl GatewayCore {
                 let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind, update };
                 context.emit_event(account, event, Some(receipt.clone()));
                 if effects.sender == own_key {
-                    orders.handle_own_payment();
                     payments.handle_receipt(context, &effects.nullifier, sequence, receipt, debit);
                 }
             }

@@ -295,6 +295,7 @@ impl Orders {
         for nullifier in self.admission.take_orders(now_ms, venues) {
             self.reserve_notes(context, nullifier);
         }
+        self.resume_revocations(context);
     }
 
     pub fn get_next_deadline_ms(&self, now_ms: u64) -> Option<u64> {

@@ -2,6 +2,7 @@
 //!
 //! An attempt is live from its first send until it expires, unless all its venues have closed it as without a trade.
 //! A refusal or a timeout proves nothing, since a member that has received the attempt can start its auction later.
+//! Notes that the order has released are paid only while they are free, so a revocation never fails another order.
 //!
 //! A halt stops ledger time, so an attempt that was signed just before or during it is still valid afterwards. The
 //! ledger executes a block's payments before its instructions, and then refuses the attempt for its spent notes.
@@ -42,7 +43,7 @@ pub(crate) type RevocationId = (Nullifier, usize);
 enum RevocationStage {
     Unrequested,
     Due,
-    /// The notes were not on the ledger, which can execute the split that creates them after the revocation.
+    /// Others hold all the notes, or the ledger has yet to execute the split that creates them.
     AwaitingNotes,
     Submitted,
 }
@@ -58,9 +59,7 @@ struct LiveAttempt {
 #[derive(Default)]
 pub(super) struct LiveAttempts {
     attempts: Vec<LiveAttempt>,
-    /// The other orders that have since reserved one of the revoked notes.
-    overlapping_orders: Vec<Nullifier>,
-    /// The local time before which no revocation may spend the notes of the order's latest attempt.
+    /// The local time before which a revocation could fail a match of the order's latest attempt.
     min_revocation_ms: u64,
 }
 
@@ -115,8 +114,6 @@ pub(super) struct RevocationRetries {
     unstored_revocations: BTreeMap<Digest, RevocationId>,
     /// Those with an attempt in [`RevocationStage::AwaitingNotes`].
     waiting_orders: BTreeSet<Nullifier>,
-    /// Whether a payment of a hosted account has been applied since `waiting_orders` was last checked.
-    has_new_payment: bool,
 }
 
 impl Orders {
@@ -124,7 +121,7 @@ impl Orders {
     /// notes then stay reserved.
     ///
     /// No attempt outlasts its order on a running ledger. So an expiry revokes only the notes that the order still holds,
-    /// and does not fail other orders' attempts during an overload.
+    /// which saves an overloaded gateway a payment for each order.
     pub(super) fn schedule_revocation(
         &mut self,
         context: &mut Context,
@@ -140,34 +137,25 @@ impl Orders {
         let (holder, live_attempts) = (Holder::Order(nullifier), &mut order.history.live_attempts);
         let revokes_all = cause == Failure::Cancelled || self.admission.is_stalled(context.now_ms);
         let min_expiry_ms = context.estimate_ledger_time_ms() + MIN_REMAINING_MS;
-        let (was_revoked, mut has_new_revocation) = (live_attempts.is_revoked(), false);
-        for live in &mut live_attempts.attempts {
-            if live.stage == RevocationStage::Unrequested
-                && (revokes_all
-                    || (is_holder && live.inputs == order.inputs && live.expiry_ms > min_expiry_ms))
-            {
-                (live.stage, has_new_revocation) = (RevocationStage::Due, true);
+        let (was_revoked, mut has_new_revocation, mut are_inputs_revoked) =
+            (live_attempts.is_revoked(), false, false);
+        for live in
+            live_attempts.attempts.iter_mut().filter(|live| live.stage == RevocationStage::Unrequested)
+        {
+            if is_holder && live.inputs == order.inputs && (revokes_all || live.expiry_ms > min_expiry_ms) {
+                (live.stage, has_new_revocation, are_inputs_revoked) = (RevocationStage::Due, true, true);
+            } else if revokes_all {
+                (live.stage, has_new_revocation) = (RevocationStage::AwaitingNotes, true);
+                self.revocation_retries.waiting_orders.insert(nullifier);
             }
         }
         if !has_new_revocation {
             return was_revoked;
         }
-        let funds = context.accounts.update_funds(order.account);
-        if !was_revoked && !matches!(order.phase, Phase::Attempting(_)) {
-            funds.allocator.release(holder);
-        }
-        let mut is_contended = false;
-        for live in live_attempts.attempts.iter().filter(|live| live.stage == RevocationStage::Due) {
-            is_contended |= funds.extend_reservation(holder, &live.inputs);
-        }
-        if is_contended {
-            let find_order = |holder| if let Holder::Order(other) = holder { Some(other) } else { None };
-            let holders = funds.allocator.list_overlapping_holders(holder).into_iter();
-            live_attempts.overlapping_orders =
-                holders.filter_map(find_order).filter(|other| *other != nullifier).collect();
-        }
-        for affected_order in live_attempts.overlapping_orders.clone().into_iter().chain([nullifier]) {
-            self.announce_revocation(context, affected_order);
+        if are_inputs_revoked {
+            self.announce_revocation(context, nullifier);
+        } else if !was_revoked {
+            context.accounts.update_allocator(order.account).release(holder);
         }
         self.restored_inputs.holders.remove(&nullifier);
         self.revocations.insert((context.now_ms, nullifier));
@@ -205,10 +193,6 @@ impl Orders {
             live.stage = RevocationStage::Due;
             self.revocations.insert((now_ms, nullifier));
         }
-    }
-
-    pub fn handle_own_payment(&mut self) {
-        self.revocation_retries.has_new_payment = true;
     }
 
     /// Gives the attempt `digest` the time of a match, since its coordinator has closed the auction.
@@ -255,28 +239,34 @@ impl Orders {
         coordinators
     }
 
-    /// Repeats each revocation whose notes the ledger has created since.
-    fn resume_revocations(&mut self, context: &mut Context) {
-        for nullifier in std::mem::take(&mut self.revocation_retries.waiting_orders) {
-            let Some(order) = self.orders.get_mut(&nullifier) else { continue };
-            let attempts = order.history.live_attempts.attempts.iter_mut();
-            for live in attempts.filter(|live| live.stage == RevocationStage::AwaitingNotes) {
-                if context.accounts[order.account].get_funds().are_on_ledger(&live.inputs) {
-                    let funds = context.accounts.update_funds(order.account);
-                    funds.extend_reservation(Holder::Order(nullifier), &live.inputs);
-                    live.stage = RevocationStage::Due;
-                    self.revocations.insert((context.now_ms, nullifier));
-                } else {
-                    self.revocation_retries.waiting_orders.insert(nullifier);
+    /// Takes the free notes of each waiting revocation. It must run before the allocator serves its requests.
+    ///
+    /// One spent note voids an attempt, so the revocation then covers only those.
+    pub(super) fn resume_revocations(&mut self, context: &mut Context) {
+        let ledger_time_ms = context.complete.map_or(0, |complete| complete.ledger_time_ms);
+        self.revocation_retries.waiting_orders.retain(|&nullifier| {
+            let Some(order) = self.orders.get_mut(&nullifier) else { return false };
+            let (holder, mut is_waiting) = (Holder::Order(nullifier), false);
+            for live in (order.history.live_attempts.attempts.iter_mut()).filter(|live| {
+                live.stage == RevocationStage::AwaitingNotes && live.expiry_ms > ledger_time_ms
+            }) {
+                let notes =
+                    context.accounts[order.account].get_funds().list_available_notes(holder, &live.inputs);
+                if notes.is_empty() {
+                    is_waiting = true;
+                    continue;
                 }
+                let allocator = context.accounts.update_allocator(order.account);
+                notes.iter().for_each(|&(asset, group)| allocator.extend_reservation(holder, asset, group));
+                live.inputs = notes.into_iter().map(|(_, group)| group).collect();
+                live.stage = RevocationStage::Due;
+                self.revocations.insert((context.now_ms, nullifier));
             }
-        }
+            is_waiting
+        });
     }
 
     pub(super) fn revoke_attempts(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.revocation_retries.has_new_payment) {
-            self.resume_revocations(context);
-        }
         self.announced_revocations.retain(|_, announced| context.now_ms < announced.due_ms);
         while let Some(&(_, nullifier)) =
             self.revocations.first().filter(|(due_ms, _)| *due_ms <= context.now_ms)
@@ -284,11 +274,8 @@ impl Orders {
             self.revocations.pop_first();
             let Some(order) = self.orders.get(&nullifier) else { continue };
             let live_attempts = &order.history.live_attempts;
-            let due_ms = (live_attempts.overlapping_orders.iter().filter_map(|other| self.orders.get(other)))
-                .map(|other| other.history.live_attempts.min_revocation_ms)
-                .fold(live_attempts.min_revocation_ms, u64::max);
-            if due_ms > context.now_ms {
-                self.revocations.insert((due_ms, nullifier));
+            if live_attempts.min_revocation_ms > context.now_ms {
+                self.revocations.insert((live_attempts.min_revocation_ms, nullifier));
             } else {
                 (0..live_attempts.attempts.len())
                     .for_each(|index| self.prove_revocation(context, (nullifier, index)));

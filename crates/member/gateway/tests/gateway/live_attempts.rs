@@ -114,35 +114,68 @@ fn revoke_an_unanswered_attempt_whose_repeat_needs_other_notes() {
     assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
 }
 
+/// Refuses the first attempt of order "a" as busy, so that "b" takes the client's only note. Returns that attempt.
+fn pass_note_to_second_order(fixture: &mut Fixture, lifetime_ms: u64) -> KeptAttempt {
+    fixture.prices.remove(DEALERS[0]);
+    let attempts = keep_attempts(fixture);
+    let create_order = |order_id| {
+        let mut order = create_long_order(order_id);
+        order.lines[0].quantity = 6 * MILLION;
+        order
+    };
+    fixture.submit_order(&create_order("a")).unwrap();
+    fixture.run_until(|_| !attempts.borrow().is_empty());
+    fixture.submit_order(&NewOrder { lifetime_ms: Some(lifetime_ms), ..create_order("b") }).unwrap();
+    fixture.simulation.set_message_filter(|_, _| true);
+    let first = attempts.borrow()[0].clone();
+    refuse_attempt(fixture, &first, BUSY);
+    first
+}
+
 #[test]
-fn refuse_no_match_of_an_order_that_has_taken_the_notes_of_a_cancelled_one() {
-    for delay_ms in [0, 300, 900] {
+fn trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_auction() {
+    for delay_ms in (100..200).step_by(5).chain([0, 300, 900]) {
         let mut fixture = Fixture::with_instruction_nodes(3).fund_members();
-        fixture.prices.remove(DEALERS[0]);
-        let attempts = keep_attempts(&mut fixture);
-        let create_order = |order_id| {
-            let mut order = create_long_order(order_id);
-            order.lines[0].quantity = 6 * MILLION;
-            order
-        };
-        fixture.submit_order(&create_order("a")).unwrap();
-        fixture.run_until(|_| !attempts.borrow().is_empty());
-        fixture.submit_order(&create_order("b")).unwrap();
-        fixture.simulation.set_message_filter(|_, _| true);
-        let first = attempts.borrow()[0].clone();
-        refuse_attempt(&mut fixture, &first, BUSY);
-        fixture.run_until(|fixture| {
-            let is_request =
-                |kind: &EventKind| matches!(kind, EventKind::Request(request) if request.reference == "b");
-            fixture.events.iter().any(|event| is_request(&event.kind))
-        });
+        fixture.simulation.conditions.sync_delay_ms = 30..=30;
+        pass_note_to_second_order(&mut fixture, 3_500);
         fixture.run_for(delay_ms);
 
         fixture.cancel_order("a").unwrap();
 
         fixture.wait_for_settlement("b", DEALERS[1]);
+        let is_request = |event: &&MemberEvent| {
+            event.member.as_str() == DEALERS[1]
+                && matches!(&event.kind, EventKind::Request(request) if request.reference == "b")
+        };
+        assert_eq!(fixture.events.iter().filter(is_request).count(), 1, "delay_ms {delay_ms}");
         assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::Cancelled, 0));
     }
+}
+
+/// Cancels "a" while "b" holds its note without a quote. Returns whether "a" trades if it is started after `delay_ms`.
+fn trade_attempt_on_taken_note(delay_ms: u64) -> bool {
+    let mut fixture = Fixture::new_funded(3);
+    let prices = std::mem::take(&mut fixture.prices);
+    let first = pass_note_to_second_order(&mut fixture, 60_000);
+    fixture.run_for(300);
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(delay_ms);
+    fixture.prices = prices;
+    start_kept_attempts(&mut fixture, vec![first]);
+
+    matches!(fixture.wait_for_state("a", OrderStatus::is_final), OrderState::Traded(_))
+}
+
+#[test]
+fn revoke_an_attempt_once_another_order_has_released_its_notes() {
+    assert!(!trade_attempt_on_taken_note(2_000), "the cancelled order traded");
+}
+
+#[test]
+#[should_panic(expected = "the cancelled order traded")]
+fn trade_no_cancelled_order_while_another_order_holds_its_notes() {
+    assert!(!trade_attempt_on_taken_note(300), "the cancelled order traded");
 }
 
 #[test]
@@ -169,7 +202,7 @@ fn trade_no_attempt_whose_auction_a_member_repeats_after_its_no_trade_result() {
     assert!(fixture.has_reply(&Reply::Quote(QuoteState::Sent)), "the auction was not repeated");
 }
 
-/// Ends the attempts of three orders in random ways, cancels some orders, and then starts every attempt that was sent.
+/// Ends the attempts of three orders in random ways, cancels some orders, and then starts the attempts that were sent.
 fn check_cancellations(seed: u64) {
     let (mut fixture, mut rng) = (Fixture::new_funded(seed), ChaCha12Rng::seed_from_u64(seed));
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION; 8]);
@@ -217,7 +250,12 @@ fn check_cancellations(seed: u64) {
         fixture.simulation.restart_node(get_gateway(CLIENT));
     }
     fixture.run_for(1_000);
-    start_kept_attempts(&mut fixture, attempts.take());
+    let (mut cancelled, open): (Vec<_>, Vec<_>) = (attempts.take().into_iter())
+        .partition(|(_, order)| cancelled_ids.contains(order.request.terms.reference.as_str()));
+    // See `trade_no_cancelled_order_while_another_order_holds_its_notes`.
+    let is_taken = |note| open.iter().any(|(_, order)| order.get_authorization().inputs.contains(&note));
+    cancelled.retain(|(_, order)| !order.get_authorization().inputs.iter().copied().all(is_taken));
+    start_kept_attempts(&mut fixture, [cancelled, open].concat());
     fixture.run_for(8_000);
 
     for order_id in cancelled_ids {
