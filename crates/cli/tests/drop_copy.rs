@@ -60,8 +60,10 @@ impl TestNetwork {
 
     /// Kills the first venue's nodes with `indexes`, deletes `subdirectory` of their data, and starts them again.
     fn restart_nodes(&self, indexes: std::ops::Range<usize>, subdirectory: Option<&str>) {
-        for name in indexes.map(|index| format!("decision-0-{index}")) {
-            self.network.kill_node(&name).unwrap();
+        // All stop first, since a restarted node would fetch its terms from those that still have them.
+        let names = indexes.map(|index| format!("decision-0-{index}")).collect();
+        self.network.kill_nodes(&names).unwrap();
+        for name in names {
             let path =
                 subdirectory.map(|path| self.network.get_layout().get_data_directory(&name).join(path));
             path.filter(|path| path.exists()).into_iter().for_each(|path| fs::remove_dir_all(path).unwrap());

@@ -319,7 +319,12 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
 #[test]
 fn find_damage_to_any_table_without_a_change_of_the_files() {
     let model = Model::new(1, 120);
-    let directory = create_store_directory(&model, SMALL_OPTIONS);
+    // No checkpoint starts while one is running, so the store is closed after each. That fixes the number of tables.
+    let (directory, options) = (tempdir().unwrap(), StoreOptions { checkpoint_blocks: 60, ..NO_CHECKPOINTS });
+    for height in [60, 120] {
+        let (mut store, _) = Store::open_with(&directory, model.configuration.clone(), options).unwrap();
+        model.advance_store(&mut store, height);
+    }
     let tables_directory = directory.path().join("tables");
     let paths =
         ["live/tables", "permanent/tables"].map(|name| list_paths(&tables_directory.join(name))).concat();
