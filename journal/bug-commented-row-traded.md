@@ -8,6 +8,8 @@
 
 **Fix.** Every table refuses a row whose first character is `#`. Skipping it would silently drop an order whose id is `#12`.
 
+**Failed attempt.** The rule also made `--orders` refuse a blotter with such an id, as an independent model tester showed. That reader only labels trades, and is now exempt.
+
 **Cost.** Such an id now needs quotes in the first column. A test that accepted it there without them was changed.
 
-**Test.** `refuse_a_row_that_may_be_commented_out`.
+**Tests.** `refuse_a_row_that_may_be_commented_out` and `read_an_id_that_starts_with_a_hash_from_a_blotter`.

@@ -153,7 +153,8 @@ pub fn read_orders(
 pub fn read_order_ids(path: &Path) -> Result<Vec<String>, InputError> {
     let mut order_ids = Vec::new();
     let schema = COLUMNS.map(|column| Column { is_required: column == ORDER_ID, ..column });
-    Table::open_with_options(path, &schema, &TableOptions::ignore_unknown_columns())?.visit_rows(|row| {
+    let table = Table::open_with_options(path, &schema, &TableOptions::ignore_unknown_columns())?;
+    table.with_commented_rows().visit_rows(|row| {
         for cell in [row.get_cell(ORDER_ID), row.get_untrimmed_cell(ORDER_ID)] {
             order_ids.extend(cell.strip_prefix('\'').into_iter().chain([cell]).map(str::to_owned));
         }
@@ -325,6 +326,13 @@ mod tests {
             assert_eq!((error.line, error.column), (Some(line), column), "{error}");
             assert!(error.message.contains(cause), "{error}");
         }
+    }
+
+    #[test]
+    fn read_an_id_that_starts_with_a_hash_from_a_blotter() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "order_id,status\n#1001,settled\n").unwrap();
+        assert_eq!(read_order_ids(file.path()).unwrap(), ["#1001"]);
     }
 
     #[test]

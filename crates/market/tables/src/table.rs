@@ -73,6 +73,7 @@ pub struct Table {
     source: Source,
     pub(crate) header: Header,
     ignores_unnamed_columns: bool,
+    reads_commented_rows: bool,
     decimal_mark: OnceCell<Option<DecimalMark>>,
     date_order: OnceCell<Option<DateOrder>>,
 }
@@ -100,9 +101,15 @@ impl Table {
             source,
             header,
             ignores_unnamed_columns,
+            reads_commented_rows: false,
             decimal_mark: OnceCell::new(),
             date_order: OnceCell::new(),
         })
+    }
+
+    /// Reads a row that starts with `#` as data, for a caller that takes no action on any row.
+    pub fn with_commented_rows(self) -> Self {
+        Self { reads_commented_rows: true, ..self }
     }
 
     /// Calls `visit` with each data row in file order, and stops at the first error.
@@ -147,7 +154,8 @@ impl Table {
             !self.ignores_unnamed_columns && trim_cell(name).is_empty() && !trim_cell(cell).is_empty()
         };
         let (cell_count, column_count) = (record.len(), names.len());
-        let (index, message) = if self.source.text[position.0..].trim_start_matches(' ').starts_with('#') {
+        let is_commented = self.source.text[position.0..].trim_start_matches(' ').starts_with('#');
+        let (index, message) = if is_commented && !self.reads_commented_rows {
             (0, "the row starts with #, so it may be commented out or hold a spreadsheet's error; delete the row, or quote its first value".to_owned())
         } else if let Some(index) = record.iter().position(contains_row) {
             (
