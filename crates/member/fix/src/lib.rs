@@ -19,6 +19,7 @@ mod order_entry;
 mod quote_entry;
 mod quote_id;
 mod reports;
+mod restore;
 mod server;
 mod session;
 mod storage;
@@ -26,6 +27,7 @@ mod terms;
 
 pub use acceptor::{Acceptor, AcceptorConfig, Input};
 pub use context::{Action, ConnectionId, Effects, Time};
+pub use restore::abandon_open_orders;
 pub use server::serve;
 
 /// The acceptor's SenderCompID. A member's is its member id.

@@ -17,7 +17,9 @@ use vireo_gateway::{
 use vireo_market::MemberId;
 use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
 
-use crate::{Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp};
+use crate::{
+    Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp, storage::LOG_DIRECTORY,
+};
 
 const GENERATION_BYTES: usize = 16 << 20;
 /// Sockets are not read while this many inputs wait. It is also the length of the longest burst.
@@ -47,7 +49,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         max_events_per_burst: MAX_EVENTS_PER_BURST,
     };
     let recover_state = move || {
-        let (log, entries) = Log::open(data_directory.join("fix"))?;
+        let (log, entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
         anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
     };
     let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;

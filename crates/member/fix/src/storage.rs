@@ -17,6 +17,8 @@ use crate::{
     session::{SentMessage, SequenceNumbers},
 };
 
+/// Within the gateway's data directory.
+pub(crate) const LOG_DIRECTORY: &str = "fix";
 /// Version 2 appends [`LogRecord::Order`] and version 3 the variants after it, so one decoder reads all.
 const LOG_VERSION: u32 = 3;
 /// An entry with this many changes takes no further input, which keeps it below the log's limit on its size.

@@ -39,6 +39,13 @@ impl StoredOrder {
         Self { order_id: order_id.to_owned(), order, phase: Phase::Unacknowledged, cancellation_id: None }
     }
 
+    /// Returns a record under which the order continues only if the gateway has accepted it.
+    pub(crate) fn into_stale(self) -> Self {
+        let order =
+            self.order.map(|order| NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order });
+        Self { order, ..self }
+    }
+
     pub(super) fn is_stale(&self) -> bool {
         self.order.as_ref().is_some_and(|order| order.received_unix_ms == Some(STALE_RECEIPT_TIME_MS))
             && self.phase == Phase::Unacknowledged
@@ -110,7 +117,8 @@ pub(crate) struct StoredOrderV1 {
 impl From<StoredOrderV1> for StoredOrder {
     /// The order's age is unknown, so it continues only if the gateway has accepted it.
     fn from(StoredOrderV1 { order, phase }: StoredOrderV1) -> Self {
-        let order = NewOrder { received_unix_ms: Some(STALE_RECEIPT_TIME_MS), ..order.into() };
+        let order = NewOrder::from(order);
         Self { order_id: order.order_id.clone(), order: Some(order), phase, cancellation_id: None }
+            .into_stale()
     }
 }

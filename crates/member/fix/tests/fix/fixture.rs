@@ -68,7 +68,7 @@ pub struct Fixture {
     /// While it is false, sockets accept nothing.
     pub is_writable: bool,
     pub acceptor: Acceptor,
-    config: AcceptorConfig,
+    pub config: AcceptorConfig,
     last_connection: ConnectionId,
 }
 

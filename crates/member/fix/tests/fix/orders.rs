@@ -307,6 +307,32 @@ fn submit_an_acknowledged_order_that_a_kill_kept_from_the_gateway() {
 }
 
 #[test]
+fn start_no_order_from_the_log_of_a_backup() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+    let directory = tempfile::tempdir().unwrap();
+    let open_log = || vireo_runtime::Log::open(directory.path().join("fix")).unwrap();
+    let mut log = open_log().0;
+    for (retention_key, entry) in &fixture.log {
+        log.append(entry, *retention_key).unwrap();
+    }
+    log.sync().unwrap();
+    drop(log);
+
+    vireo_fix::abandon_open_orders(directory.path(), fixture.config.network_id).unwrap();
+    fixture.log = open_log().1.map(|entry| (0, entry)).collect();
+    fixture.restart_process();
+    fixture.run_until_idle();
+
+    let status = fixture.gateway.get_status("A1");
+    assert!(matches!(status.state, vireo_gateway::api::OrderState::Failed { .. }), "{status:?}");
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, "35=2|7=3|16=0");
+    fixture.expect_messages(&client, &["35=A", "150=4|11=A1", "35=4"]);
+}
+
+#[test]
 fn reject_an_acknowledged_order_that_is_refused_after_its_check() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
