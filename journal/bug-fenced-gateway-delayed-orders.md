@@ -1,4 +1,4 @@
-# A dealer's gateway that was cut off from the ledger delayed every order that named it
+# A dealer's gateway that is cut off from the ledger delays every order that names it
 
 **Found by** an independent model tester of [the heartbeats](bug-worse-quotes-on-a-slow-machine.md), which had caused it.
 
@@ -6,19 +6,19 @@
 
 **Cause.** A gateway without its lease can send no response, but its heartbeats had a channel of their own and still left. Each auction was therefore repeated for it.
 
-**Fix.** It sends none while it lacks the lease, so venues treat it as dead. In the same script, orders took up to 5.7 s in the first 5 s without the lease, and then 2.2 to 2.5 s, with a quote timeout of 2 s.
-
-**Cost.** A gateway that regains its lease after a venue's wait has missed that auction, as a paused one has. Its dealer never saw the request.
+**Failed attempt, undone.** It sent none while it lacked the lease, so venues treated it as dead. In the same script, orders took up to 5.7 s at first and then 2.2 to 2.5 s, with a quote timeout of 2 s.
+But another independent model tester cut off the best dealer's gateway for 11 s, and 21 of 30 orders traded at a worse price, against none before. For four of them the dealer had quoted in time and was told `sent`.
+Stopping the heartbeats later only moves that loss to the end of a longer outage, since a gateway cannot know when its lease will return. A worse price is worse than a delay, so the delay stays.
 
 **Price requests.** For the 4 to 6 s before it loses the lease, such a gateway has no blocks. It declined a request whose deadline was over 3 s beyond its stalled estimate of ledger time, and now adds the local time since its last block.
 A price's lifetime still counts from the estimate, which shortened it by up to 2.8 s in that script. The gateway cannot tell its outage from a halt, and unlike [a quote](bug-stalled-estimate-shortened-quote.md) a price has no bound on wall time, so a later start would prolong it beyond the dealer's lifetime after each halt.
 
-**Open: a modified gateway that sends heartbeats and no response.** No rule removes that delay. Take one run in which that gateway never responds, and one in which it is correct, has the best quote, and its response is 10 s late.
+**Open: a gateway that sends heartbeats and no response.** No rule removes that delay. Take one run in which that gateway never responds, and one in which it is correct, has the best quote, and its response is 10 s late.
 Every other process sees the same messages for those 10 s. So a rule that trades sooner in the first run trades at a worse price in the second, which `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension` forbids.
 The budget of 60 s bounds the delay. The same argument holds for [two late dealers](bug-two-late-dealers-stopped-orders.md).
 
-**Open: a lying leader can feign an overload.** It answers polls at once, so that it stays leader, and raises the delay of its other acknowledgements along with the gateway's timeout. Orders that name such a modified gateway then expire, and no other order is affected.
+**Open: a lying leader can feign an overload.** It answers polls at once, so that it stays leader, and raises the delay of its other acknowledgements along with the gateway's timeout. Orders that name such a gateway then expire, and no other order is affected.
 A correct leader that is short of CPU for its rounds, while the other members idle, shows the gateway slow acknowledgements of one member too. Ignoring those would let the auctions of a starved machine close without late gateways again, so it was not built.
 
-**Tests.** In `late_quotes.rs`: `repeat_no_auction_for_a_gateway_that_has_lost_its_lease` and `decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger`.
-`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds` and `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` are expected to fail.
+**Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_gateway_that_lacks_its_lease_for_two_auctions`, which the failed attempt breaks, and `decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger`.
+`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds`, `trade_in_the_first_auction_beside_a_gateway_that_never_regains_its_lease` and `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` are expected to fail.

@@ -54,7 +54,7 @@ The first runs' 4 to 5% and their `no_trade` failures were never reproduced, so 
 
 **Failed first.** A restarted gateway sent heartbeats while it waited for a program that never reconnected. The venue then discarded a rival's timely quote, and the order failed if that rival did not quote again.
 An earlier tester's script of FIX quotes across a restart showed it in 4 of 4 runs. Such a gateway now sends none, so a program that returns after the venue's wait misses the auction.
-`trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` fails without that. The gateway's other dealers lack its heartbeats meanwhile too.
+`trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` fails without that. That also cost [the gateway's other dealers](bug-absent-dealer-stopped-heartbeats.md) their heartbeats.
 
 **Rejected, not built.**
 - Counting any response as a sign of life. A backup has asked that gateway nothing before, and its request waits behind the backlog.
@@ -67,7 +67,7 @@ by two auctions of 4 s, or six with a long lifetime, until its budget of 60 s is
 **Open.** A gateway that is paused for the whole wait [looks dead](bug-overload-changed-winners.md). A single gateway that stays late while the rest is healthy looks dishonest.
 Repeats after an order's eighth attempt count against `max_client_unfilled_requests`, and a program whose poll is over 8 s late counts as absent.
 A running gateway that never responds looks overloaded for as long, so the delay cannot go without worse prices coming back. A tester saw default orders take 21 s beside one, and 2 of 900 expire.
-`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds` is expected to fail. [A later fix](bug-fenced-gateway-delayed-orders.md) removed the delay for a gateway that is cut off from the ledger.
+`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds` is expected to fail. [An attempt](bug-fenced-gateway-delayed-orders.md) for a gateway that is cut off from the ledger brought them back.
 These fixes caused [three regressions](bug-hung-dealer-program-failed-orders.md).
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension`, both `close_no_auction_without_a_running_gateway_*`, and for liveness

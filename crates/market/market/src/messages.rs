@@ -75,8 +75,11 @@ pub enum ToVenue {
 
 /// From a gateway that hosts a dealer, to every decision node. No queue of requests delays it, so it tells a gateway
 /// that is late from one that is dead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Heartbeat;
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The hosted dealers whose programs have yet to reconnect after a restart. No auction is repeated for them.
+    pub absent_dealers: Vec<PublicKey>,
+}
 
 impl Message for Heartbeat {
     const CHANNEL: Channel = Channel::Heartbeat;

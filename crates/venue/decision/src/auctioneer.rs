@@ -398,8 +398,8 @@ impl Auctioneer {
         &mut self.funding
     }
 
-    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey) {
-        self.requests.record_heartbeat(now_ms, gateway);
+    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey, absent_dealers: Vec<PublicKey>) {
+        self.requests.record_heartbeat(now_ms, gateway, absent_dealers);
     }
 
     pub fn handle_connect(&mut self, context: &Context, peer: PublicKey) {

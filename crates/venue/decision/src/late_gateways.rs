@@ -49,8 +49,8 @@ pub(crate) struct LateGateways {
     /// By dealer and client gateway, since one dealer's program can delay its gateway's timeouts.
     extension_budgets: Budgets<(PublicKey, PublicKey)>,
     repeat_budgets: Budgets<PublicKey>,
-    /// The latest heartbeat of each gateway that has not disconnected since.
-    heartbeat_times_ms: HashMap<PublicKey, u64>,
+    /// The time and the absent dealers of the latest heartbeat of each gateway that has not disconnected since.
+    heartbeats: HashMap<PublicKey, (u64, Vec<PublicKey>)>,
     /// The latest outage of each gateway of the market.
     outages: HashMap<PublicKey, Outage>,
     /// By client gateway and dealer gateway, when an answer of the latter last showed a backlog.
@@ -62,15 +62,20 @@ impl LateGateways {
         self.silent_since_ms.remove(dealer_gateway);
     }
 
-    pub fn record_heartbeat(&mut self, now_ms: u64, dealer_gateway: PublicKey) {
+    pub fn record_heartbeat(
+        &mut self,
+        now_ms: u64,
+        dealer_gateway: PublicKey,
+        absent_dealers: Vec<PublicKey>,
+    ) {
         self.record_response(&dealer_gateway);
-        self.heartbeat_times_ms.insert(dealer_gateway, now_ms);
+        self.heartbeats.insert(dealer_gateway, (now_ms, absent_dealers));
     }
 
-    pub fn is_running(&self, now_ms: u64, dealer_gateway: &PublicKey) -> bool {
-        self.heartbeat_times_ms
-            .get(dealer_gateway)
-            .is_some_and(|time_ms| now_ms < time_ms + MAX_HEARTBEAT_AGE_MS)
+    pub fn is_running(&self, now_ms: u64, dealer_gateway: &PublicKey, dealer: &PublicKey) -> bool {
+        self.heartbeats.get(dealer_gateway).is_some_and(|(time_ms, absent_dealers)| {
+            now_ms < time_ms + MAX_HEARTBEAT_AGE_MS && !absent_dealers.contains(dealer)
+        })
     }
 
     /// Returns whether a new auction will probably close without the gateway's response.
@@ -152,7 +157,7 @@ impl LateGateways {
 
     /// Each failed dial repeats the disconnect, and starts no new outage.
     pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {
-        self.heartbeat_times_ms.remove(&gateway);
+        self.heartbeats.remove(&gateway);
         if self.outages.get(&gateway).is_none_or(|outage| outage.reconnected_ms.is_some()) {
             self.outages.insert(gateway, Outage { start_ms: now_ms, reconnected_ms: None });
         }

@@ -7,7 +7,7 @@ use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{
     Market,
-    messages::{OrderRefusal, ToMember, ToVenue},
+    messages::{Heartbeat, OrderRefusal, ToMember, ToVenue},
 };
 use vireo_market_sync::MarketCore;
 use vireo_metrics::Report;
@@ -140,7 +140,11 @@ impl DecisionCore {
                 }
             }
             Channel::Heartbeat if context.committee.is_gateway(&peer) => {
-                self.auctioneer.record_heartbeat(context.now_ms, peer)
+                if let Ok(Heartbeat { absent_dealers }) = envelope.decode()
+                    && absent_dealers.len() <= context.committee.market.members.len()
+                {
+                    self.auctioneer.record_heartbeat(context.now_ms, peer, absent_dealers)
+                }
             }
             Channel::BatchBody => {
                 let Context { now_ms, committee, delivery, effects, .. } = context;

@@ -48,6 +48,11 @@ fn list_awaited_pairs<'a>(
     })
 }
 
+/// `mask` must have one bit.
+fn get_dealer(tracked: &TrackedAuction, mask: DealerMask) -> PublicKey {
+    tracked.get_order().terms.dealers[mask.trailing_zeros() as usize]
+}
+
 /// Returns how much longer the auction can last, and still leave its attempt the time for settlement.
 fn compute_spare_ms(context: &Context, tracked: &TrackedAuction) -> u64 {
     (tracked.get_order().get_authorization().expiry_ms)
@@ -124,7 +129,7 @@ impl DealerRequests {
             let is_watched = is_end_near || (is_repeated && !self.gateways.is_responding(now_ms, &pair));
             repeated_dealers |= if is_repeated { mask } else { 0 };
             watched_dealers |= if is_watched { mask } else { 0 };
-            let dealer = tracked.get_order().terms.dealers[mask.trailing_zeros() as usize];
+            let dealer = get_dealer(tracked, mask);
             is_granted |=
                 step_ms > 0 && self.gateways.grant_extension(now_ms, pair, dealer, now_ms - wait.timeout_ms);
         }
@@ -151,8 +156,8 @@ impl DealerRequests {
         self.gateways.record_response(gateway);
     }
 
-    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey) {
-        self.gateways.record_heartbeat(now_ms, gateway);
+    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey, absent_dealers: Vec<PublicKey>) {
+        self.gateways.record_heartbeat(now_ms, gateway, absent_dealers);
     }
 
     /// Returns whether the auction lacks the response of a gateway that is only late, and its client can repeat it.
@@ -163,8 +168,9 @@ impl DealerRequests {
         tracked: &TrackedAuction,
     ) -> bool {
         !tracked.wait.was_denied_extension
-            && list_awaited_pairs(context, tracked, DealerMask::MAX)
-                .any(|(_, pair)| self.gateways.is_running(context.now_ms, &pair.dealer_gateway))
+            && list_awaited_pairs(context, tracked, DealerMask::MAX).any(|(mask, pair)| {
+                self.gateways.is_running(context.now_ms, &pair.dealer_gateway, &get_dealer(tracked, mask))
+            })
             && repeats.find_cause(context, tracked.entry.order_digest, tracked.get_order()).is_none()
     }
 

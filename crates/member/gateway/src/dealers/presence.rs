@@ -60,8 +60,8 @@ impl Presence {
 impl Dealers {
     /// The times depend on no request, so they show nothing about other venues' auctions.
     ///
-    /// None is sent while a dealer's program has yet to reconnect. It may never do so, and a venue that repeated an
-    /// auction for it would discard its rivals' quotes. Nor is one sent without the lease, which every response needs.
+    /// A heartbeat excepts each dealer whose program has yet to reconnect. It may never do so, and a venue that repeated an
+    /// auction for it would discard its rivals' quotes. Heartbeats continue without the lease, which may soon return.
     pub fn send_heartbeats(&mut self, context: &mut Context) {
         if context.now_ms < self.answer_timers.next_heartbeat_ms {
             return;
@@ -79,17 +79,21 @@ impl Dealers {
                 .filter(|(_, account)| is_dealer(account))
                 .map(|(index, _)| index),
         );
-        if !self.is_fenced
-            && !dealers.is_empty()
-            && !dealers.iter().any(|dealer| self.is_awaiting_program(context, *dealer))
-        {
+        let absent_dealers = Vec::from_iter(
+            (dealers.iter().filter(|dealer| self.is_awaiting_program(context, **dealer)))
+                .map(|dealer| context.accounts[*dealer].keys.get_account()),
+        );
+        if absent_dealers.len() < dealers.len() {
             let Context { configuration, effects, .. } = context;
             let venues = configuration
                 .venues
                 .iter()
                 .zip(0..)
                 .filter(|(_, venue)| configuration.is_venue_active(*venue));
-            effects.outbox.broadcast(venues.flat_map(|(committee, _)| committee.decision_nodes), &Heartbeat);
+            effects.outbox.broadcast(
+                venues.flat_map(|(committee, _)| committee.decision_nodes),
+                &Heartbeat { absent_dealers },
+            );
         }
     }
 

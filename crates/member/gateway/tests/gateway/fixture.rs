@@ -141,6 +141,14 @@ impl Fixture {
         Self::from_specs(seed, create_genesis_spec(Parameters::default()), market, true)
     }
 
+    /// Moves `dealer`, which has no API key, to the gateway of `host`.
+    pub fn with_dealer_at_gateway(seed: u64, dealer: &str, host: &str) -> Self {
+        let mut market = create_market_spec();
+        market.members.iter_mut().find(|member| member.id.as_str() == dealer).unwrap().gateway =
+            get_gateway(host);
+        Self::from_specs(seed, create_genesis_spec(Parameters::default()), market, true)
+    }
+
     pub fn from_genesis(seed: u64, spec: vireo_protocol::GenesisSpec, has_instruction_nodes: bool) -> Self {
         Self::from_specs(seed, spec, create_market_spec(), has_instruction_nodes)
     }
@@ -159,6 +167,7 @@ impl Fixture {
             venue.instruction_key = shares[0].get_group_key();
             key_shares.extend(venue.instruction_nodes.into_iter().zip(shares));
         }
+        let members = market.members.clone();
         let market = Arc::new(market.try_into().unwrap());
         let network = TestNetwork { market, ..TestNetwork::new(spec.clone()) };
         let committee = MemoryCommittee::new(spec);
@@ -211,12 +220,22 @@ impl Fixture {
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
             let (archive_directory, host_clock) = (archive_directory.clone(), host_clock.clone());
             let (configuration, market) = (network.configuration.clone(), network.market.clone());
+            let moved_members = Vec::from_iter(
+                (members
+                    .iter()
+                    .filter(|other| other.gateway == get_gateway(member) && other.id.as_str() != member))
+                .map(|other| {
+                    HostedMember::new(other.id.clone(), derive_test_secret(other.id.as_str()), Vec::new())
+                }),
+            );
             simulation.add_node(get_gateway(member), move |startup| {
                 let host =
                     |name| HostedMember::new(parse_member(name), derive_test_secret(name), vec![api_key]);
                 let names = [member].into_iter().chain((member == CLIENT).then_some(NEW_CLIENT));
-                let (file, seed) =
-                    (MembersFile::new(names.map(host).collect(), vec![api_key]), startup.seed.clone());
+                let (file, seed) = (
+                    MembersFile::new(names.map(host).chain(moved_members.clone()).collect(), vec![api_key]),
+                    startup.seed.clone(),
+                );
                 let node = startup
                     .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
                 let mut core = GatewayCore::new(node, market.clone(), file.clone())

@@ -673,20 +673,60 @@ fn refuse_no_burst_beside_a_hung_program_directly_after_the_last_trade_of_an_ove
 }
 
 #[test]
-fn repeat_no_auction_for_a_gateway_that_has_lost_its_lease() {
+fn keep_the_best_quote_of_a_gateway_that_lacks_its_lease_for_two_auctions() {
+    let mut fixture = Fixture::new_funded(9);
+    let gateway = fixture.best_dealer_gateway;
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(true));
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_for(9_000);
+
+    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(false));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+#[should_panic(expected = "one gateway has delayed the order by several auctions")]
+fn trade_in_the_first_auction_beside_a_gateway_that_never_regains_its_lease() {
     let mut fixture = Fixture::new_funded(9);
     let gateway = fixture.best_dealer_gateway;
     fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(true));
 
-    let latencies_ms = ["a", "b"].map(|order_id| measure_trade_ms(&mut fixture, order_id, DEALERS[0]));
-    fixture.simulation.call_core(gateway, |core, _, _| core.set_fenced(false));
-    let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
-    fixture.start_order(&create_order("c", MILLION, Mode::Proven));
-    fixture.run_for(6_000);
-    release_messages(&mut fixture, &messages);
+    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[0]);
 
-    assert!(latencies_ms[0] < 4_500 && latencies_ms[1] < 1_300, "{latencies_ms:?}");
-    fixture.wait_for_settlement("c", DEALERS[1]);
+    assert!(latency_ms < 4_500, "one gateway has delayed the order by several auctions");
+}
+
+/// Returns a network whose best dealer's gateway has just restarted, and also hosts `dealer-2`, which has no program.
+fn restart_gateway_with_absent_dealer(is_wiped: bool) -> Fixture {
+    let mut fixture = Fixture::with_dealer_at_gateway(7, "dealer-2", DEALERS[1]).fund_members();
+    fixture.run_for(3_000);
+    if is_wiped {
+        fixture.simulation.wipe_node(get_gateway(DEALERS[1]));
+    }
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    fixture.run_for(300);
+    fixture
+}
+
+#[test]
+fn keep_the_best_quote_after_a_disk_loss_although_another_dealer_of_its_gateway_has_no_program() {
+    let mut fixture = restart_gateway_with_absent_dealer(true);
+
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn repeat_no_auction_for_a_dealer_without_a_program_although_another_of_its_gateway_has_one() {
+    let mut fixture = restart_gateway_with_absent_dealer(false);
+    let dealers = [DEALERS[0], "dealer-2"].map(parse_member).into();
+
+    fixture.start_order(&NewOrder { dealers, ..create_order("a", MILLION, Mode::Proven) });
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    assert_eq!(list_asked_dealers(&fixture).into_iter().filter(|dealer| *dealer == DEALERS[0]).count(), 1);
 }
 
 #[test]
