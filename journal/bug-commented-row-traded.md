@@ -6,7 +6,7 @@
 
 **Cause.** Only a column's name could be marked with `#`. In a row it was ordinary text.
 
-**Fix.** Every table refuses a row whose first character is `#`. Skipping it would silently drop an order whose id is `#12`.
+**Fix.** Every table refuses a row that starts with `#` or `//`. Skipping it would silently drop an order whose id is `#12`.
 
 **Failed attempt.** The rule also made `--orders` refuse a blotter with such an id, as an independent model tester showed. That reader only labels trades, and is now exempt.
 

@@ -7,10 +7,13 @@
 **Cause.** The header is the row that names the most columns, and the rows above it were titles unless they had its width. The same reading showed a second loss: a repeated header was compared
 only in the known columns, so a `limit_price` that replaced a `comment` after the first 100 rows was ignored.
 
-**Fix.** Both are refused: an earlier header with a row under it, and a repeated header that renames a column. So is a row above the header with at least four values and one for each required column, whatever its width.
+**Fix.** Both are refused: an earlier header with a row under it, and a repeated header that renames a column. So is a row above the header with at least four values and a number under an amount or a price, whatever its width.
+
+**Failed attempt.** The first rule needed every required column in the earlier header, and counted only a row's values. An independent model tester lost a part without `dealers` that way,
+and had the title `Closing prices, Friday, January 8, 2027` refused.
 
 **Rejected.** Taking the first row with the required columns as the header. A title such as `Date,2027-01-09` would then be the header of a file of holidays.
 
-**Cost.** A title of that many cells is now refused, as it already was in a file that a spreadsheet had padded.
+**Cost.** A title that looks like such a row is refused. Rows above the header that have no header of their own and another delimiter still count as titles.
 
 **Test.** `refuse_concatenated_files_whose_headers_differ`.

@@ -4,7 +4,12 @@ use std::cmp::Reverse;
 
 use csv::StringRecord;
 
-use crate::{Column, InputError, Source, TableOptions, error::quote_text, table::Records};
+use crate::{
+    Column, ColumnKind, InputError, Source, TableOptions,
+    error::quote_text,
+    number::{DecimalMark, rewrite_number},
+    table::Records,
+};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be among this many non-empty rows at the start of the file.
@@ -12,8 +17,8 @@ const MAX_LEADING_ROWS: usize = 100;
 /// An unknown column with one of these names, or whose name starts with `#`, is ignored.
 const COMMENT_COLUMNS: [&str; 7] =
     ["comment", "comments", "note", "notes", "remark", "remarks", "description"];
-/// A row above the header is data if it has this many values, and either the header's width or one for each required
-/// column. Directly above the header, its width and one for each required column are enough.
+/// A row above the header is data if it has this many values, and either the header's width or a number under an amount
+/// or a price. Directly above the header, its width and one value for each required column are enough.
 const MIN_DATA_ROW_VALUES: usize = 4;
 
 pub(crate) struct Header {
@@ -119,9 +124,25 @@ impl Header {
         Err(source.create_row_error(self.start_offset, Some(index), message))
     }
 
-    fn has_required_columns(&self, schema: &[Column]) -> bool {
-        !self.fields.is_empty()
-            && schema.iter().all(|column| !column.is_required || self.find_field_index(*column).is_some())
+    /// Returns whether this row names two columns of `schema`, or its only required one.
+    fn is_header(&self, schema: &[Column]) -> bool {
+        let has_column = |column: &Column| !column.is_required || self.find_field_index(*column).is_some();
+        self.fields.len() >= 2 || (!self.fields.is_empty() && schema.iter().all(has_column))
+    }
+
+    /// Returns whether `record` has a number under one of this header's amounts or prices.
+    fn has_number(&self, record: &StringRecord) -> bool {
+        let is_number = |cell: &str| {
+            !cell.is_empty()
+                && [DecimalMark::Point, DecimalMark::Comma]
+                    .into_iter()
+                    .any(|mark| rewrite_number(cell, mark).is_some())
+        };
+        (self
+            .fields
+            .iter()
+            .filter(|(column, _)| matches!(column.kind, ColumnKind::Amount | ColumnKind::Rate)))
+        .any(|&(_, index)| record.get(index).is_some_and(|cell| is_number(cell.trim())))
     }
 
     /// Refuses a data row above the header, where sorting a sheet or concatenating files puts some.
@@ -129,9 +150,7 @@ impl Header {
         let leading_text = &source.text[..self.start_offset];
         for delimiter in DELIMITERS {
             let rows = Self::list_candidates(leading_text, delimiter, schema);
-            let is_table = |pair: &&[Self]| {
-                pair[0].has_required_columns(schema) && !pair[1].has_required_columns(schema)
-            };
+            let is_table = |pair: &&[Self]| pair[0].is_header(schema) && !pair[1].is_header(schema);
             if let Some([first_header, _]) = rows.windows(2).find(is_table) {
                 return Err(first_header.create_difference_error(source, self.start_offset, None));
             }
@@ -145,7 +164,7 @@ impl Header {
                 value_count >= MIN_DATA_ROW_VALUES || (value_count >= required_count.max(2) && is_adjacent());
             if is_full
                 && (record.len() == self.names.len()
-                    || value_count >= MIN_DATA_ROW_VALUES.max(required_count))
+                    || (value_count >= MIN_DATA_ROW_VALUES && self.has_number(record)))
             {
                 let message = format!(
                     "the row looks like data, but is above the header on line {}",

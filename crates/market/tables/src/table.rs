@@ -154,9 +154,13 @@ impl Table {
             !self.ignores_unnamed_columns && trim_cell(name).is_empty() && !trim_cell(cell).is_empty()
         };
         let (cell_count, column_count) = (record.len(), names.len());
-        let is_commented = self.source.text[position.0..].trim_start_matches(' ').starts_with('#');
+        let is_commented = {
+            let text = self.source.text[position.0..]
+                .trim_start_matches(|character| character != delimiter && matches!(character, ' ' | '\t'));
+            text.starts_with('#') || text.starts_with("//")
+        };
         let (index, message) = if is_commented && !self.reads_commented_rows {
-            (0, "the row starts with #, so it may be commented out or hold a spreadsheet's error; delete the row, or quote its first value".to_owned())
+            (0, "the row starts with # or //, so it may be commented out or hold a spreadsheet's error; delete the row, or quote its first value".to_owned())
         } else if let Some(index) = record.iter().position(contains_row) {
             (
                 index,

@@ -52,6 +52,7 @@ fn refuse_concatenated_files_whose_headers_differ() {
             3,
             "differs from the header on line 1",
         ),
+        ("id,price\nA,99\nid,amount,price\nB,2,99\n", 3, "differs from the header on line 1"),
         (&long_text, 102, "differs from the header on line 1"),
         ("A,1,99,urgent\n\nid,amount,price\nB,2,99\n", 1, "above the header"),
     ] {
@@ -62,6 +63,7 @@ fn refuse_concatenated_files_whose_headers_differ() {
     for text in [
         "Orders, Monday\n\nid,amount,note\nA,1,\n\u{feff}ID,Amount,Note\nB,2,\n",
         "id,amount\nid,amount,price\nA,1,\nB,2,99\n",
+        "Closing prices, Friday, January 8, 2027\nid,amount\nA,1\nB,2\n",
     ] {
         assert_eq!(read_ids(text, &[]).unwrap(), ["A", "B"], "{text}");
     }
@@ -165,7 +167,13 @@ fn refuse_ids_that_a_spreadsheet_reads_as_times_formulas_or_formatted_numbers() 
 
 #[test]
 fn refuse_a_row_that_may_be_commented_out() {
-    for text in ["id,amount\n# A,1\n", "id,amount\n #12,1\n", "note,id,amount\n#,A,1\n"] {
+    for text in [
+        "id,amount\n# A,1\n",
+        "id,amount\n #12,1\n",
+        "note,id,amount\n#,A,1\n",
+        "id,amount\n\t#A,1\n",
+        "id,amount\n// A,1\n",
+    ] {
         let error = read_ids(text, &[]).expect_err(text);
         assert_eq!((error.line, error.column), (Some(2), Some(1)), "{error}");
         assert!(error.message.contains("commented out"), "{error}");
