@@ -37,6 +37,8 @@ struct OpenOrder {
     coordinator: Option<usize>,
     /// The member to which it was last sent.
     last_coordinator: Option<usize>,
+    /// Whether it has been sent to more than one coordinator.
+    has_moved: bool,
     /// When the order is overdue. `None` until it is first sent.
     due_ms: Option<u64>,
     poll_count: u32,
@@ -109,6 +111,11 @@ impl VenueLink {
         self.orders.get(order_digest).is_some_and(|open| open.due_ms.is_none())
     }
 
+    /// Like [`Self::get_coordinator`], unless a backup or an earlier coordinator may run the auction too.
+    pub fn get_only_coordinator(&self, order_digest: &Digest) -> Option<usize> {
+        self.orders.get(order_digest).filter(|open| open.poll_count == 0 && !open.has_moved)?.coordinator
+    }
+
     pub fn get_coordinator(&self, order_digest: &Digest) -> Option<usize> {
         self.orders.get(order_digest)?.coordinator
     }
@@ -134,6 +141,7 @@ impl VenueLink {
             order,
             coordinator: None,
             last_coordinator: None,
+            has_moved: false,
             due_ms: None,
             poll_count: 0,
             backup_deadline_ms: 0,
@@ -342,6 +350,7 @@ impl VenueLink {
             let open = self.orders.get_mut(&order_digest).expect("the order is open");
             open.coordinator = Some(member);
             let is_moved = open.last_coordinator.replace(member) != Some(member);
+            open.has_moved |= is_moved && open.due_ms.is_some();
             let due_ms = match open.due_ms {
                 None => outcome_ms + quote_timeout_ms,
                 Some(due_ms) if is_moved => due_ms.max(outcome_ms),

@@ -225,8 +225,8 @@ impl Orders {
         let mut coordinators = Vec::new();
         for venue in attempt.list_unanswered_venues().filter(|_| attempt.matched.is_none()) {
             let link = context.venues.get_link(venue);
-            // The link has no coordinator for an order that is moving, has timed out, or whose client has excluded the venue.
-            let indexes = match link.get_coordinator(&attempt.digest) {
+            // Any member may have an order that is overdue, has moved or timed out, or whose client has excluded the venue.
+            let indexes = match link.get_only_coordinator(&attempt.digest) {
                 Some(index) => index..index + 1,
                 None if link.is_unsent(&attempt.digest) => continue,
                 None => 0..VENUE_COMMITTEE_SIZE,

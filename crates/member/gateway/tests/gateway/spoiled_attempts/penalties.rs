@@ -272,6 +272,26 @@ fn refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation() {
 }
 
 #[test]
+fn refuse_no_match_of_a_client_that_cancels_while_a_backup_runs_its_auction() {
+    let count_refusals = |delay_ms| {
+        let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
+        fixture.run_for(2_000);
+        // Its late response extends the auction, so the order becomes overdue.
+        fixture.simulation.pause_node(get_gateway(DEALERS[0]));
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.run_for(delay_ms);
+
+        fixture.cancel_order("a").unwrap();
+        fixture.run_for(400);
+        fixture.simulation.resume_node(get_gateway(DEALERS[0]));
+        fixture.run_for(5_000);
+        fixture.count_refusals()
+    };
+
+    assert_eq!([1_200, 1_600, 2_000, 2_400, 3_000].map(count_refusals), [0; 5]);
+}
+
+#[test]
 #[should_panic(expected = "the refusal counts against the dealer")]
 fn refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds() {
     let mut fixture = super::create_fixture(1);
