@@ -11,7 +11,10 @@ and only the second fails closed. A filter for each span of pages would be simpl
 overwritten, every shard has been written since. A gateway consults the filter only if its disk has missed a whole ring, and refuses an unknown id that matches.
 
 **Cost.** A page after the first has 32 KiB instead of 16, a node keeps up to 16 MiB more for each gateway, and a gateway as much in memory. A disk that has missed a ring reads all pages at each start,
-and its dealers then withhold requests as after any disk loss. It also refuses some unused ids for good: under 0.3% after 10 million failures in a test of one shard, and by calculation nearly all after 100 million.
+and its dealers then withhold requests as after any disk loss. It also refuses some unused ids for good: under 0.3% after 10 million failures in a test of one shard.
+
+**A full filter.** It would have refused 16% of all new orders after 30 million failures, and nearly all after 100 million, for good. That is worse than the bug, and one member could cause it.
+A shard with over 40% of its bits set is therefore ignored, so beyond 11 million failures the bug remains (`match_few_unused_keys_after_any_number_of_failures`; `recognize_a_failed_id_after_thirty_million_failures` is expected to fail).
 
 **Failures from before the upgrade.** An independent model tester of the storage traded one that was older than the 131,072 of its member's log. The backfill had no id to copy, and the ring had not wrapped, so no disk consulted the filter.
 A backfill with such failures now spreads its copies over a whole ring of pages. The member's new failures stay provisional for those 1,024 writes.

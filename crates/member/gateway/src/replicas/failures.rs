@@ -159,7 +159,7 @@ impl FailureReplicas {
 
     /// Returns whether an order that the disk does not know may have finally failed on another one.
     pub fn may_have_failed(&self, compute_nullifier: impl FnOnce() -> Nullifier) -> bool {
-        self.lacks_overwritten_pages && self.filter.may_contain_key(create_key(&compute_nullifier()))
+        self.lacks_overwritten_pages && self.filter.is_key_likely_contained(create_key(&compute_nullifier()))
     }
 
     fn needs_new_page(&self) -> bool {

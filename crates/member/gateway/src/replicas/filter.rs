@@ -10,6 +10,8 @@ use crate::finished::Key;
 
 pub(super) const SHARD_BYTES: usize = 16 << 10;
 const BITS_PER_KEY: u32 = 6;
+/// A shard with this many set bits matches 0.4% of all keys. About 11 million failures set them.
+const MAX_SET_BIT_COUNT: u32 = 8 * SHARD_BYTES as u32 * 2 / 5;
 
 pub(super) type Shard = [u8; SHARD_BYTES];
 
@@ -39,6 +41,13 @@ impl FailureFilter {
         self.0.get(&position).is_some_and(|shard| bits.all(|(index, mask)| shard[index] & mask != 0))
     }
 
+    /// Like [`Self::may_contain_key`], but false if the key's shard is so full that it would match many unused keys.
+    pub fn is_key_likely_contained(&self, key: Key) -> bool {
+        let count_set_bits =
+            || self.get_shard(locate_bits(key).0).iter().map(|byte| byte.count_ones()).sum::<u32>();
+        self.may_contain_key(key) && count_set_bits() <= MAX_SET_BIT_COUNT
+    }
+
     /// Returns the number of the first page from `first_number` on that carries the shard of `key`.
     pub fn find_page_number(key: Key, first_number: u64) -> u64 {
         let (position, page_count) = (u64::from(locate_bits(key).0), u64::from(PAGE_COUNT));
@@ -64,18 +73,47 @@ mod tests {
 
     use super::*;
 
+    fn generate_keys(seed: u64, count: usize) -> impl Iterator<Item = Key> {
+        let mut rng = ChaCha12Rng::seed_from_u64(seed);
+        (0..count).map(move |_| (rng.random::<u128>() & !u128::from(PAGE_COUNT - 1)).to_le_bytes())
+    }
+
+    /// Returns a filter of which one shard has its share of `failure_count` keys, and those keys.
+    fn create_filter(failure_count: usize) -> (FailureFilter, Vec<Key>) {
+        let (mut filter, keys) = (
+            FailureFilter::default(),
+            Vec::from_iter(generate_keys(1, failure_count / usize::from(PAGE_COUNT))),
+        );
+        keys.iter().for_each(|key| filter.insert_key(*key));
+        (filter, keys)
+    }
+
     #[test]
     fn match_every_key_and_few_others_with_ten_million_failures() {
-        let generate_keys = |seed, count| {
-            let mut rng = ChaCha12Rng::seed_from_u64(seed);
-            // One shard has its share of the failures.
-            (0..count).map(move |_| (rng.random::<u128>() & !u128::from(PAGE_COUNT - 1)).to_le_bytes())
-        };
-        let (mut filter, key_count) = (FailureFilter::default(), 10_000_000 / usize::from(PAGE_COUNT));
-        generate_keys(1, key_count).for_each(|key| filter.insert_key(key));
+        let (filter, keys) = create_filter(10_000_000);
 
-        assert!(generate_keys(1, key_count).all(|key| filter.may_contain_key(key)));
+        assert!(keys.iter().all(|key| filter.is_key_likely_contained(*key)));
         let match_count = generate_keys(2, 100_000).filter(|key| filter.may_contain_key(*key)).count();
         assert!(match_count < 300, "{match_count} of 100,000 other keys match");
+    }
+
+    #[test]
+    fn match_few_unused_keys_after_any_number_of_failures() {
+        for failure_count in [11_000_000, 30_000_000, 100_000_000] {
+            let filter = create_filter(failure_count).0;
+            let match_count =
+                generate_keys(2, 10_000).filter(|key| filter.is_key_likely_contained(*key)).count();
+            assert!(
+                match_count < 60,
+                "{match_count} of 10,000 other keys match after {failure_count} failures"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a failed id is not recognized")]
+    fn recognize_a_failed_id_after_thirty_million_failures() {
+        let (filter, keys) = create_filter(30_000_000);
+        assert!(filter.is_key_likely_contained(keys[0]), "a failed id is not recognized");
     }
 }
