@@ -174,12 +174,14 @@ impl DealerRequests {
             && repeats.find_cause(context, tracked.entry.order_digest, tracked.get_order()).is_none()
     }
 
-    /// Returns whether the gateway of a dealer without a response may only be restarting.
+    /// Returns whether the gateway of a dealer without a response, or with a timeout, may only be restarting.
     pub fn has_dealer_outage(&self, context: &Context, tracked: &TrackedAuction) -> bool {
         list_awaited_pairs(context, tracked, DealerMask::MAX).any(|(_, pair)| {
             self.gateways.is_restarting(context.now_ms, &pair.dealer_gateway)
                 || self.gateways.is_recovering(context.now_ms, &pair.dealer_gateway)
-        })
+        }) || (tracked.entry.auction.responses.iter().filter(|response| response.is_timeout()))
+            .filter_map(|response| context.committee.find_gateway(response.get_dealer()))
+            .any(|gateway| self.gateways.is_recovering(context.now_ms, &gateway))
     }
 
     /// Notes how late the first quote or decline of `dealer` is. A correct gateway can defer a timeout.

@@ -360,9 +360,13 @@ impl Dealers {
                 return;
             }
             // A lost part of the log may hold the dealer's final answer. Without a response the auction is repeated,
-            // whereas a timeout would let a worse quote win.
+            // whereas a timeout would let a worse quote win. If it cannot be, a wait would only let rivals' quotes expire.
             if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
-                self.requests.get_mut(&digest).expect("the request is open").answers.pop();
+                let open = self.requests.get_mut(&digest).expect("the request is open");
+                if open.request.terms.is_deadline_near {
+                    return self.withhold_request(context, digest, dealer);
+                }
+                open.answers.pop();
                 return self.digests.remove(order_alias, digest);
             }
             if expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context)) {

@@ -195,7 +195,7 @@ impl RetryHistory {
 }
 
 /// Returns whether the order lacks the time for `spoiled_count` spoiled attempts and a trade.
-fn is_deadline_near(context: &Context, stored: &StoredOrder, spoiled_count: u64) -> bool {
+pub(super) fn is_deadline_near(context: &Context, stored: &StoredOrder, spoiled_count: u64) -> bool {
     context.estimate_ledger_time_ms() + compute_time_budget_ms(context, spoiled_count)
         > stored.lifetime.deadline_ms
 }

@@ -364,3 +364,38 @@ fn keep_the_best_quote_for_an_order_that_follows_a_disk_loss_at_the_end_of_a_hal
         check_best_quote_after_disk_loss(fixture, delay_ms, None);
     }
 }
+
+/// Submits an order to `dealers` that lasts `lifetime_ms`, directly after the gateway of `dealer` has lost its disk.
+fn submit_order_after_disk_loss(fixture: &mut Fixture, dealer: &str, dealers: &[&str], lifetime_ms: u64) {
+    fixture.simulation.wipe_node(get_gateway(dealer));
+    fixture.simulation.restart_node(get_gateway(dealer));
+    fixture.run_for(300);
+    let (dealers, lifetime_ms) = (dealers.iter().copied().map(parse_member).collect(), Some(lifetime_ms));
+    fixture
+        .submit_order(&NewOrder { dealers, lifetime_ms, ..create_order("a", MILLION, Mode::Proven) })
+        .unwrap();
+}
+
+#[test]
+fn trade_a_short_lived_best_quote_although_a_rival_has_just_lost_its_disk() {
+    for lifetime_ms in [6_000, 10_000] {
+        let mut fixture = create_replicated_fixture();
+        let limits = DealerLimits { quote_lifetime_ms: Some(3_000), ..DealerLimits::default() };
+        fixture.send_call(DEALER, Call::SetDealerLimits { member: parse_member(DEALER), limits }).unwrap();
+
+        submit_order_after_disk_loss(&mut fixture, DEALERS[0], &DEALERS, lifetime_ms);
+
+        fixture.run_for(1_000);
+        assert_eq!(fixture.count_trades(), 1, "with lifetime_ms {lifetime_ms}");
+        fixture.wait_for_settlement("a", DEALER);
+    }
+}
+
+#[test]
+fn trade_a_short_lived_order_whose_only_dealer_has_just_lost_its_disk() {
+    let mut fixture = create_replicated_fixture();
+
+    submit_order_after_disk_loss(&mut fixture, DEALER, &[DEALER], 10_000);
+
+    fixture.wait_for_settlement("a", DEALER);
+}

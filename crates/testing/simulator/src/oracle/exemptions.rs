@@ -8,7 +8,7 @@ use vireo_protocol::{VenueId, limits::SETTLEMENT_FAULT_BOUND};
 
 use super::Oracle;
 use crate::{
-    directory::{DIRECTORY, ISSUER, get_key, get_member},
+    directory::{DIRECTORY, ISSUER, LYING_DEALER, get_key, get_member},
     plan::{ByzantineBehavior, Fault, FaultKind},
     workload::{PlannedOrder, RECOVERY_MS},
 };
@@ -25,6 +25,10 @@ pub(super) struct SentAttempt {
 
 fn affects_gateway(fault: &Fault, member: &str) -> bool {
     fault.nodes.iter().any(|node| get_key(node) == get_member(member).gateway)
+}
+
+fn loses_disk(fault: &Fault, member: &str) -> bool {
+    matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback) && affects_gateway(fault, member)
 }
 
 /// Returns the venue of a decision or instruction node.
@@ -81,33 +85,34 @@ impl Oracle {
         let is_short = planned.order.lifetime_ms.is_some();
         let extension_ms = if is_short { 0 } else { MAX_EXTENSION_MS };
         self.list_concurrent_faults(planned).any(|fault| {
-            let is_outage = fault.kind == FaultKind::Partition
-                || affects_gateway(fault, dealer)
-                || (is_short && self.prolongs_disk_recovery(fault, dealer));
+            let is_outage = fault.kind == FaultKind::Partition || affects_gateway(fault, dealer);
+            let is_withheld = is_short
+                && (has_timeout || open_ms >= timeout_ms)
+                && (loses_disk(fault, dealer) || self.prolongs_disk_recovery(fault, dealer));
             // A venue waits for a delayed response, unless an outage has made it treat the gateway as silent.
             (fault.kind == FaultKind::LossyNetwork && (has_timeout || open_ms >= timeout_ms + extension_ms))
                 || (is_outage && open_ms >= timeout_ms)
+                || is_withheld
         })
     }
 
     /// Returns whether `halt` can stop the ledger before the gateway of `dealer` has recovered from a lost disk.
     fn prolongs_disk_recovery(&self, halt: &Fault, dealer: &str) -> bool {
-        halt.nodes.iter().any(|name| name.starts_with("settlement-"))
-            && self.can_halt_ledger(halt.period_ms.start)
+        self.can_halt_ledger(halt)
             && self.plan.faults.iter().any(|fault| {
-                matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback)
-                    && affects_gateway(fault, dealer)
+                loses_disk(fault, dealer)
                     && fault.period_ms.start < halt.period_ms.end
                     && halt.period_ms.start < fault.period_ms.end + RECOVERY_MS
             })
     }
 
-    /// Returns whether more settlement nodes than the fault bound lie or have a fault at `time_ms`.
-    fn can_halt_ledger(&self, time_ms: u64) -> bool {
-        let faults = self.plan.faults.iter().filter(|fault| fault.period_ms.contains(&time_ms));
+    /// Returns whether more settlement nodes than the fault bound lie or have a fault once `halt` affects some.
+    fn can_halt_ledger(&self, halt: &Fault) -> bool {
+        let is_settlement_node = |name: &&String| name.starts_with("settlement-");
+        let faults = self.plan.faults.iter().filter(|fault| fault.period_ms.contains(&halt.period_ms.start));
         let nodes = faults.flat_map(|fault| &fault.nodes).chain(&self.plan.lying_nodes);
-        nodes.filter(|name| name.starts_with("settlement-")).collect::<BTreeSet<_>>().len()
-            > SETTLEMENT_FAULT_BOUND
+        halt.nodes.iter().any(|name| is_settlement_node(&name))
+            && nodes.filter(is_settlement_node).collect::<BTreeSet<_>>().len() > SETTLEMENT_FAULT_BOUND
     }
 
     /// Returns whether `planned` could lose a short lifetime to a delay, or its lease to a fault of its gateway.
@@ -119,6 +124,8 @@ impl Oracle {
             || self.list_concurrent_faults(planned).filter(|fault| affects_gateway(fault, planned.client));
         compute_longest_outage_ms(list_faults()) > DIRECTORY.market.quote_timeout_ms + MAX_RESTART_MARGIN_MS
             || list_faults().any(|fault| fault.kind == FaultKind::Rollback)
+            // The default lifetime covers a lying dealer's attempts, or a halt, but not both.
+            || (planned.get_prices(LYING_DEALER).is_some() && self.list_concurrent_faults(planned).any(|fault| self.can_halt_ledger(fault)))
     }
 
     /// Returns whether a node that `planned` has used had a fault within its `lifetime_ms`, or tells a lie that delays.
