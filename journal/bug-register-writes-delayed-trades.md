@@ -19,6 +19,13 @@ Larger values keep their two files, and earlier files are still read.
 
 An append-only log would have needed compaction, and treats damage as fatal, whereas a gateway writes a lost register again. Writing less often would delay final failures.
 
+**Result.** The same command alternated with `47127f6` again. The disk writes (15,200 against 14,900 a second), the I/O wait and the Tokio threads' CPU were equal at little stolen CPU.
+
+| Build | Stolen CPU, % | On time, % | p99, ms | CPU a trade, ms | I/O wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `47127f6` | 0.4, 0.8, 3.0 | 100.00, 100.00, 99.99 | 530, 528, 663 | 10.05, 10.01, 10.24 | 40, 44, 57 |
+| With this fix | 4.6, 0.1, 8.4 | 99.92, 99.98, **92.05** | 781, 537, 1,579 | 10.38, 10.18, 10.24 | 60, 39, 70 |
+
 **Cost.** A busy node confirms a change of controls or a final failure up to 50 ms later.
 
 **What remains.** The core threads' further 18 s are 0.18 ms a trade. They were not profiled. The likely cause is messages: 40 dealers' gateways send 84 decision nodes a heartbeat each second,

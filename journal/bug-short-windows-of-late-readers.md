@@ -34,7 +34,7 @@ two a half second: Tokio's budget let the client's task forward only that many i
 Most rows of that run came later, at most 0.9 s short, while the machine worked off the backlog. Two runs without a fault, on 12 and 8 cores, had 688 and 899 short rows before the second change.
 With both changes, on `5b345dd`, `kill-everything` had 2,215 short rows and a run on 8 cores 1,032. So the second change showed no gain in one run each.
 
-**The polled node.** A build with timestamps at each stage ran `kill-everything` three times on an idle machine with AVX2. The table has the mean delays of the short rows in ms,
+**The polled node.** A build with timestamps at each stage ran `kill-everything` three times on an otherwise idle machine with AVX2. The table has the mean delays of the short rows in ms,
 each taken from the last claim of its gateway and block. The time until a block's certificate does not count, since the window starts after it.
 
 | The load driver | Short rows | From the median node's certificate to the gateway | Until applied | Until the client's next poll | To the client | To its record | Rows in which the first stage was the longest |
@@ -43,11 +43,14 @@ each taken from the last claim of its gateway and block. The time until a block'
 | Encoding its history outside the lock | 1,990 | 469 | 160 | 91 | 30 | 27 | 1,172 |
 | The same, with 16 threads instead of 7 | 314 | 710 | 19 | 61 | 6 | 12 | 314 |
 
-So the client was not the cause, and neither change of the driver was kept. In most of those blocks the gateway got its receipts when the *slowest* node had the certificate, 370 to 680 ms after the median one.
+So the client was not the main cause, and neither change of the driver was kept. In most of those blocks the gateway got its receipts when the *slowest* node had the certificate, 370 to 680 ms after the median one.
 It polled a single node, and left a stalled one only when its next audit, up to 700 ms later, found new records. Why those nodes stalled was not traced, but any five may.
 
 A gateway now polls a second node once no record has arrived for 150 ms, and moves to it if it answers first. While records keep arriving it polls one node, as before.
 
+- **Result:** three more runs had 1,006, 1,312 and 267 short rows by the same count, and 1,069, 1,390 and 279 by the reference checker's. The scenario still fails it, and the ranges overlap.
+  The largest groups are now the claims of one block in the first 4 s after the restart, which reached the starting gateways 0.8 to 2.2 s after the median certificate, and those of the busiest gateway, late at every stage.
+  No second poll runs before a gateway's first complete audit, but that block's delay was not traced further.
 - **Cost:** an idle gateway sends twice as many polls, and gets the first response after a pause twice.
 - **Failed attempts:** with a fixed delay, the copies saturated a simulated link that records filled to about 80%, and the mean lag rose from 0.2 to 8.8 s. Scaling the delay by the latest audit's latency reacted too late: 4.5 s at 70%.
   It is now at least twice the latency of a large response, and no second poll starts during a backlog or after a timeout.
