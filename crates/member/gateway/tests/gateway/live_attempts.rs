@@ -203,7 +203,9 @@ fn trade_no_attempt_whose_auction_a_member_repeats_after_its_no_trade_result() {
 }
 
 /// Ends the attempts of three orders in random ways, cancels some orders, and then starts the attempts that were sent.
-fn check_cancellations(seed: u64) {
+///
+/// Returns how many of the cancelled orders' attempts it has started, and how many were sent.
+fn check_cancellations(seed: u64) -> (usize, usize) {
     let (mut fixture, mut rng) = (Fixture::new_funded(seed), ChaCha12Rng::seed_from_u64(seed));
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION; 8]);
     let (attempts, order_ids) = (keep_attempts(&mut fixture), ["a", "b", "c"]);
@@ -250,24 +252,49 @@ fn check_cancellations(seed: u64) {
         fixture.simulation.restart_node(get_gateway(CLIENT));
     }
     fixture.run_for(1_000);
-    let (mut cancelled, open): (Vec<_>, Vec<_>) = (attempts.take().into_iter())
-        .partition(|(_, order)| cancelled_ids.contains(order.request.terms.reference.as_str()));
-    // See `trade_no_cancelled_order_while_another_order_holds_its_notes`.
-    let is_taken = |note| open.iter().any(|(_, order)| order.get_authorization().inputs.contains(&note));
-    cancelled.retain(|(_, order)| !order.get_authorization().inputs.iter().copied().all(is_taken));
-    start_kept_attempts(&mut fixture, [cancelled, open].concat());
+    let mut attempts = attempts.take();
+    let is_cancelled = |order: &Order| cancelled_ids.contains(order.request.terms.reference.as_str());
+    // See `trade_no_cancelled_order_while_another_order_holds_its_notes`. An open order holds the notes of its latest attempt.
+    let held_notes: Vec<_> = (order_ids.into_iter().filter(|order_id| !cancelled_ids.contains(order_id)))
+        .filter(|order_id| get_state(&mut fixture, order_id) == OrderState::Open)
+        .filter_map(|order_id| attempts.iter().rfind(|(_, order)| order.request.terms.reference == order_id))
+        .flat_map(|(_, order)| order.get_authorization().inputs.clone())
+        .collect();
+    let count_cancelled =
+        |attempts: &[KeptAttempt]| attempts.iter().filter(|(_, order)| is_cancelled(order)).count();
+    let sent_count = count_cancelled(&attempts);
+    attempts.retain(|(_, order)| {
+        !is_cancelled(order) || !order.get_authorization().inputs.iter().all(|note| held_notes.contains(note))
+    });
+    let started_count = count_cancelled(&attempts);
+    start_kept_attempts(&mut fixture, attempts);
     fixture.run_for(8_000);
 
-    for order_id in cancelled_ids {
-        let call = Call::GetOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() };
-        let Ok(Reply::Order(report)) = fixture.send_call(CLIENT, call) else { panic!("seed {seed}") };
-        assert!(matches!(report.status.state, OrderState::Failed { .. }), "seed {seed}: {:?}", report.status);
+    for order_id in &cancelled_ids {
+        let state = get_state(&mut fixture, order_id);
+        assert!(matches!(state, OrderState::Failed { .. }), "seed {seed}: {order_id} is {state:?}");
+    }
+    (started_count, sent_count)
+}
+
+fn get_state(fixture: &mut Fixture, order_id: &str) -> OrderState {
+    let call = Call::GetOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() };
+    match fixture.send_call(CLIENT, call) {
+        Ok(Reply::Order(report)) => report.status.state,
+        reply => panic!("unexpected reply {reply:?}"),
     }
 }
 
 #[test]
 fn trade_no_attempt_of_a_cancelled_order_however_it_has_ended() {
-    (0..40).for_each(check_cancellations);
+    let (started_count, sent_count) = (0..40)
+        .map(check_cancellations)
+        .fold((0, 0), |total, counts| (total.0 + counts.0, total.1 + counts.1));
+
+    assert!(
+        started_count >= 400 && 10 * started_count >= 9 * sent_count,
+        "started {started_count} of {sent_count}"
+    );
 }
 
 #[test]
