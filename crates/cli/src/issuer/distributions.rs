@@ -75,6 +75,7 @@ pub async fn print_distributions(BondArguments { instrument, network, format }: 
             unit.format_amount(status.paid_amount),
             unit.format_amount(status.paid_face),
             status.unpaid_face.map(|face| unit.format_amount(face)).unwrap_or_default(),
+            if status.is_announced { "announced" } else { "unannounced" }.to_owned(),
         ]
     });
     let columns = [
@@ -83,6 +84,7 @@ pub async fn print_distributions(BondArguments { instrument, network, format }: 
         Decimal("paid_amount"),
         Decimal("paid_face"),
         Decimal("unpaid_face"),
+        Text("status"),
     ];
     format.print_table(Table::new(columns, rows), &[])
 }

@@ -44,7 +44,7 @@ pub enum IssuerCommand {
     PayCoupon(CouponArguments),
     /// From its maturity on, exchange every holding of a bond for cash at par, and pay its last coupon
     Redeem(BondArguments),
-    /// Show how far each announced coupon and the redemption of a bond are paid
+    /// Show how far each announced coupon and the redemption of a bond are paid, and a corrected bond's unannounced coupons
     Distributions(BondArguments),
 }
 

@@ -67,7 +67,7 @@ pub struct RefundClaim {
     pub face: u64,
 }
 
-/// How far an announced coupon or redemption is paid, in minor units.
+/// How far a coupon or redemption is paid, in minor units.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DistributionStatus {
     pub distribution: Distribution,
@@ -76,6 +76,8 @@ pub struct DistributionStatus {
     pub paid_amount: u128,
     /// `None` before the record time, or if this issuer does not know the bond's supply.
     pub unpaid_face: Option<u128>,
+    /// `false` for a recorded coupon that no announcement covers, which is paid only after its own.
+    pub is_announced: bool,
 }
 
 impl_redacted_debug!(CouponClaim);

@@ -262,22 +262,31 @@ impl Admission<'_> {
             .ok_or_else(|| IssuerError::Invalid("the payment is not a due redemption at par".to_owned()))
     }
 
+    /// Returns each announced distribution of bond `id`. If the bond has one and was corrected, the result also has each
+    /// recorded coupon that no announcement covers, since the issuer may have meant it by an earlier date.
     pub fn list_distributions(&self, id: &InstrumentId) -> Result<Vec<DistributionStatus>, IssuerError> {
         let bond = self.find_bond(id)?;
         let is_own_bond = bond.asset.get_issuer_index() == bond.cash_asset.get_issuer_index();
+        let announcements =
+            self.book.list_announcements().iter().filter(|distribution| distribution.instrument == *id);
+        let lists_unannounced = announcements.clone().next().is_some()
+            && self.signer.market.history.superseded_terms.contains_key(id);
         let mut listed_dates = BTreeSet::new();
-        let create_status = |announced: &Distribution| {
-            let (coupon_date, paid, unpaid_face);
-            if let Some(recorded) = self.find_recorded_coupon(announced)
-                && let Some(totals) = self.find_paid_totals(&recorded)
+        let create_status = |name: &Distribution| {
+            let (coupon_date, paid, unpaid_face, is_announced);
+            if let Some(recorded) = self.find_recorded_coupon(name)
+                && let totals = self.find_paid_totals(&recorded)
+                && (totals.is_some() || lists_unannounced)
             {
-                paid = totals;
+                is_announced = totals.is_some();
+                paid = self.book.find_distribution(&recorded.names).unwrap_or_default();
                 let (record_time_ms, coupon) = select_basis(&recorded, &paid);
                 let face = self.compute_recorded_face(&bond.asset, record_time_ms);
                 (coupon_date, unpaid_face) =
                     (Some(coupon.date), face.and_then(|face| face.checked_sub(paid.face)));
             } else {
-                (coupon_date, paid) = (announced.coupon_date, self.book.find_distribution([announced])?);
+                (coupon_date, paid, is_announced) =
+                    (name.coupon_date, self.book.find_distribution([name])?, true);
                 unpaid_face =
                     self.book.compute_outstanding(&bond.asset, u64::MAX).filter(|_| coupon_date.is_none());
             }
@@ -287,10 +296,9 @@ impl Admission<'_> {
                 paid_face: paid.face,
                 paid_amount: paid.amount,
                 unpaid_face: unpaid_face.filter(|_| is_own_bond),
+                is_announced,
             })
         };
-        let announcements =
-            self.book.list_announcements().iter().filter(|distribution| distribution.instrument == *id);
         // An announcement also covers a coupon that a correction has split from its period.
         let records = self.signer.market.list_recorded_coupons(&self.signer.configuration, id);
         let recorded_names =

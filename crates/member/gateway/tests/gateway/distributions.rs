@@ -908,6 +908,67 @@ fn pay_an_announced_short_coupon_of_a_seasoned_bond_whose_maturity_moves() {
     check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * 21 + 90) / 181; 2]);
 }
 
+/// Announces the coupon of 25 January to 1 February, and rolls to its corrected period of 30 January to [`COUPON_DATE`].
+fn move_announced_period(fixture: &mut Fixture) {
+    let set_last_period = |fixture: &mut Fixture, day: u8, maturity_date: &str| {
+        correct_bond(fixture, |bond| {
+            bond.issue_date = format!("2026-01-{day}").parse().unwrap();
+            bond.first_coupon_date = format!("2026-07-{day}").parse().ok();
+            bond.maturity_date = maturity_date.parse().unwrap();
+        })
+    };
+    set_last_period(fixture, 25, "2027-02-01");
+    announce_dated_coupon(fixture, "2027-02-01");
+    set_last_period(fixture, 30, COUPON_DATE);
+    roll_date(fixture, COUPON_DATE);
+}
+
+/// Announces the first coupon, of 1 August, and rolls to the part that is split from it under an earlier issue date.
+fn split_announced_period(fixture: &mut Fixture) {
+    set_first_period(fixture, "2027-01-25", "2027-08-01");
+    announce_dated_coupon(fixture, "2027-08-01");
+    set_first_period(fixture, "2026-12-01", "2027-02-01");
+    roll_date(fixture, "2027-02-01");
+}
+
+/// Returns `is_announced`, `payment_count` and `unpaid_face` of each status with `coupon_date`.
+fn list_coupon_statuses(fixture: &mut Fixture, coupon_date: &str) -> Vec<(bool, u64, Option<u128>)> {
+    let reply = call_issuer(fixture, IssuerCall::ListDistributions(BOND_ID.parse().unwrap()));
+    let Ok(IssuerReply::Distributions(statuses)) = reply else { panic!("expected distributions") };
+    (statuses.iter().filter(|status| status.distribution.coupon_date == coupon_date.parse().ok()))
+        .map(|status| (status.is_announced, status.payment_count, status.unpaid_face))
+        .collect()
+}
+
+#[test]
+fn list_a_corrected_coupon_that_no_announcement_covers_and_pay_it_once_after_its_own() {
+    for (correct_period, coupon_date, day_count, period_day_count) in [
+        (move_announced_period as fn(&mut Fixture), COUPON_DATE, 16, 181),
+        (split_announced_period, "2027-02-01", 62, 184),
+    ] {
+        let mut fixture = create_fixture(1);
+        correct_period(&mut fixture);
+        check_dealer_cash(&mut fixture, [0; 2]);
+        let total_face = u128::from(20 * MILLION);
+        assert_eq!(list_coupon_statuses(&mut fixture, coupon_date), [(false, 0, Some(total_face))]);
+
+        (0..2).for_each(|_| announce_dated_coupon(&mut fixture, coupon_date));
+
+        let coupon = (10 * COUPON_PER_MILLION * day_count + period_day_count / 2) / period_day_count;
+        check_dealer_cash(&mut fixture, [coupon; 2]);
+        assert_eq!(list_coupon_statuses(&mut fixture, coupon_date), [(true, 2, Some(0))]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the moved coupon is unpaid")]
+fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
+    let mut fixture = create_fixture(1);
+    move_announced_period(&mut fixture);
+
+    assert_ne!(read_cash(&mut fixture)[1..], [0; 2], "the moved coupon is unpaid");
+}
+
 #[test]
 fn redeem_a_bond_with_a_last_coupon_that_a_correction_has_appended() {
     let mut fixture = create_fixture(1);
