@@ -20,6 +20,8 @@ A member that has signed `no_trade` refuses a trade of that attempt until it exp
 **Failed attempt.** At first the revocation also paid notes that another order held, after an announcement to that order's coordinator. An independent model tester showed two regressions without any fault, when a client replaced
 an order that had timed out and then cancelled it. A replacement with a lifetime of 4 s lost its auction and expired. One that was still being signed got no announcement, so its refused matches excluded the client.
 `trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_auction` covers both.
+Another such tester then showed that a dealer's cancellation voided its own sent quotes, whose inputs count as free until they match. A revocation now leaves those too
+(`refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order`).
 
 **Open.** While another order holds all of an attempt's notes, a member that kept the attempt can trade it. Only a spent note voids an attempt, and that voids both. So one of the two orders must give way, or
 the second must wait up to 7 s for the notes, which expires a short one without any cancellation. A ledger operation that consumes an order's nullifier would close it, and needs a new version of the rules.

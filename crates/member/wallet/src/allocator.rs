@@ -171,9 +171,15 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         true
     }
 
-    /// Returns whether `group` is free, or among the notes of `holder`.
+    /// Returns whether `group` is among the notes of `holder`, or is free and no input of a quote.
     pub(crate) fn is_available(&self, holder: H, asset: &AssetId, group: &GroupId) -> bool {
-        self.pools.get(asset).is_some_and(|pool| pool.notes.is_free(group))
+        // A quote on a lease holds its inputs only once it is matched.
+        let is_quoted = || {
+            self.reservations.len() > self.unleased_holders.len()
+                && (self.reservations.values().flat_map(|reservation| &reservation.parts))
+                    .any(|(_, inputs)| inputs.contains(group))
+        };
+        (self.pools.get(asset).is_some_and(|pool| pool.notes.is_free(group)) && !is_quoted())
             || (self.reservations.get(&holder))
                 .is_some_and(|reservation| reservation.list_inputs().contains(group))
     }

@@ -152,6 +152,27 @@ fn trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_aucti
     }
 }
 
+#[test]
+fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order() {
+    let (mut fixture, member) = (Fixture::new(6), parse_member(DEALERS[1]));
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION / 2; 20]);
+    fixture.prices.remove(DEALERS[0]);
+    let mut order = NewOrder { dealers: vec![parse_member(DEALERS[0])], ..create_long_order("hedge") };
+    (order.lines[0].side, order.lines[0].quantity) = (vireo_protocol::Side::Sell, 9 * MILLION);
+    fixture.start_call(DEALERS[1], Call::SubmitOrder { member: member.clone(), order });
+    fixture.wait_for_state("hedge", |status| matches!(status.state, OrderState::Failed { .. }));
+    let mut order = create_long_order("a");
+    order.lines[0].quantity = 3 * MILLION;
+    fixture.submit_order(&order).unwrap();
+    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
+
+    fixture.send_call(DEALERS[1], Call::CancelOrder { member, order_id: "hedge".to_owned() }).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 0);
+}
+
 /// Cancels "a" while "b" holds its note without a quote. Returns whether "a" trades if it is started after `delay_ms`.
 fn trade_attempt_on_taken_note(delay_ms: u64) -> bool {
     let mut fixture = Fixture::new_funded(3);
