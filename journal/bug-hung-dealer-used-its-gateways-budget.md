@@ -8,6 +8,9 @@
 
 **Fix.** The budget is for each dealer and client's gateway.
 
-**Cost.** A modified gateway that hosts several dealers has a budget for each, as separate gateways would.
+**Failed first.** An independent model reviewer saw that this alone let a modified gateway with five dealers quote late all the time. A wait that ends in a quote or decline now also counts against one budget of the gateway.
+A hung program gives neither.
 
-**Test.** `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget`.
+**Cost.** A program that keeps stalling for under 3 s and then answers still spends that shared budget, since a venue cannot tell it from a gateway that quotes late on purpose.
+
+**Tests.** `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget` and `stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late`.

@@ -220,6 +220,7 @@ impl Auctioneer {
         if !tracked.is_awaiting(&dealer) {
             return;
         }
+        self.requests.charge_answer(context, tracked, &response);
         let is_relayed = tracked.get_state() == AuctionState::Watching;
         let is_valid = if is_relayed {
             is_valid_response(&context.committee, &tracked.entry, &response, &mut context.rng)
@@ -267,6 +268,7 @@ impl Auctioneer {
         context.quotas.add_cost(context.now_ms, context.committee.get_key(sender), VERIFICATION_COST);
         let is_valid = is_valid_response(&context.committee, &tracked.entry, &response, &mut context.rng);
         if is_valid {
+            self.requests.charge_answer(context, tracked, &response);
             self.book.insert_response(&order_digest, response, true);
             self.update_timer(context.now_ms, &order_digest);
         }

@@ -7,8 +7,11 @@
 //! One gateway that is alive and late may be faulty, and must not stop an order. Two show an overload, which must not
 //! change an auction's winner. See `journal/bug-worse-quotes-on-a-slow-machine.md`.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
+use vireo_market::messages::MAX_EXTENSION_MS;
 use vireo_runtime::{Budget, Budgets};
 
 /// The first extension, which covers the usual transit of a signed timeout.
@@ -16,7 +19,7 @@ pub(crate) const TRANSIT_MS: u64 = 100;
 /// Each further extension. Only one that starts this long after the quote timeout is charged.
 pub(crate) const EXTENSION_STEP_MS: u64 = 250;
 /// A gateway that is overdue and sends nothing for this long is not waited for, until it responds or connects.
-const MAX_SILENCE_MS: u64 = vireo_market::messages::MAX_EXTENSION_MS;
+const MAX_SILENCE_MS: u64 = MAX_EXTENSION_MS;
 /// A gateway counts as running for this long after a heartbeat.
 const MAX_HEARTBEAT_AGE_MS: u64 = 5 * vireo_market::messages::HEARTBEAT_INTERVAL_MS / 2;
 /// An answer that arrives this long after the quote timeout shows a backlog for the next [`BACKLOG_WINDOW_MS`].
@@ -48,6 +51,10 @@ pub(crate) struct LateGateways {
     charged_until_ms: HashMap<(PublicKey, PublicKey), u64>,
     /// By dealer and client gateway, since one dealer's program can delay its gateway's timeouts.
     extension_budgets: Budgets<(PublicKey, PublicKey)>,
+    /// The extensions that have ended in a quote or decline, so that a gateway's dealers cannot take turns at answering late.
+    answer_budgets: Budgets<GatewayPair>,
+    /// The recent steps that `answer_budgets` has been charged for, as times divided by [`EXTENSION_STEP_MS`].
+    charged_steps: HashMap<GatewayPair, BTreeSet<u64>>,
     repeat_budgets: Budgets<PublicKey>,
     /// The time and the absent dealers of the latest heartbeat of each gateway that has not disconnected since.
     heartbeats: HashMap<PublicKey, (u64, Vec<PublicKey>)>,
@@ -94,6 +101,18 @@ impl LateGateways {
         }
     }
 
+    /// Charges the gateway for the extension in which its answer has just arrived. Overlapping extensions count once.
+    pub fn charge_answer(&mut self, now_ms: u64, pair: GatewayPair, timeout_ms: u64) {
+        if self.is_overloaded(now_ms, &pair) {
+            return;
+        }
+        let steps = self.charged_steps.entry(pair).or_default();
+        steps.retain(|step| (step + 1) * EXTENSION_STEP_MS + MAX_EXTENSION_MS >= now_ms);
+        let late_steps = timeout_ms / EXTENSION_STEP_MS + 1..now_ms / EXTENSION_STEP_MS;
+        let step_count = late_steps.filter(|step| steps.insert(*step)).count() as u64;
+        self.answer_budgets.spend_tokens(now_ms, pair, EXTENSION_BUDGET, step_count * EXTENSION_STEP_MS);
+    }
+
     /// Returns whether the pair's dealer gateway and another one are both working through long backlogs.
     pub fn is_overloaded(&self, now_ms: u64, pair: &GatewayPair) -> bool {
         let is_recent = |time_ms: &u64| now_ms < time_ms + BACKLOG_WINDOW_MS;
@@ -127,7 +146,8 @@ impl LateGateways {
         let (charged_until_ms, end_ms) =
             (self.charged_until_ms.entry(key).or_default(), now_ms + EXTENSION_STEP_MS);
         let cost_ms = end_ms - now_ms.max(*charged_until_ms);
-        let is_granted = self.extension_budgets.try_spend_tokens(now_ms, key, EXTENSION_BUDGET, cost_ms);
+        let is_granted = self.answer_budgets.has_token(now_ms, &pair, EXTENSION_BUDGET)
+            && self.extension_budgets.try_spend_tokens(now_ms, key, EXTENSION_BUDGET, cost_ms);
         if is_granted {
             *charged_until_ms = end_ms;
         }

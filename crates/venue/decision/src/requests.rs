@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use vireo_crypto::PublicKey;
 use vireo_market::{
-    Order, Request,
+    Order, Request, Response,
     messages::{MAX_EXTENSION_MS, MAX_ITEMS_PER_MESSAGE, RepeatCause, SETTLEMENT_RESERVE_MS, ToMember},
 };
 use vireo_rounds::RoundQueues;
@@ -189,6 +189,17 @@ impl DealerRequests {
         let dealers = compute_dealer_mask(tracked.get_order(), dealer) & tracked.wait.asked_dealers;
         for (_, pair) in list_awaited_pairs(context, tracked, dealers) {
             self.gateways.record_answer(context.now_ms, pair, tracked.wait.timeout_ms);
+        }
+    }
+
+    /// Charges the gateway of `response` if that is a quote or decline for which this member has extended its wait.
+    pub fn charge_answer(&mut self, context: &Context, tracked: &TrackedAuction, response: &Response) {
+        if context.now_ms > tracked.wait.timeout_ms && !tracked.wait.has_ended && !response.is_timeout() {
+            let dealers =
+                compute_dealer_mask(tracked.get_order(), response.get_dealer()) & tracked.wait.asked_dealers;
+            for (_, pair) in list_awaited_pairs(context, tracked, dealers) {
+                self.gateways.charge_answer(context.now_ms, pair, tracked.wait.timeout_ms);
+            }
         }
     }
 

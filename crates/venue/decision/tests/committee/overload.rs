@@ -1,5 +1,7 @@
 //! An overload fails auctions instead of changing their winners, and one late gateway fails none.
 
+use vireo_crypto::Digest;
+use vireo_decision::peer::PeerMessage;
 use vireo_market::messages::OrderRefusal;
 use vireo_prover::testing::derive_test_key;
 
@@ -47,26 +49,48 @@ fn certify_every_order_while_one_gateway_has_a_backlog() {
     assert!(count_incomplete_auctions(&fixture) > 0);
 }
 
+/// Returns a network in which the gateway of `dealer-1` also hosts `dealer-0`.
+fn create_fixture_with_shared_gateway() -> Fixture {
+    let mut market = vireo_prover::testing::create_market_spec();
+    let moved_dealer = market.members.iter_mut().find(|member| member.id.as_str() == "dealer-0").unwrap();
+    moved_dealer.gateway = get_gateway_key("dealer-1");
+    Fixture::with_market(1, market)
+}
+
+/// Submits an order whose response of `late_dealer` takes `backlog_ms` longer, and runs for 1 s.
+fn submit_late_order(fixture: &mut Fixture, late_dealer: &str, backlog_ms: u64) -> Digest {
+    let order_id = fixture.prepare_order();
+    fixture.network.expiry_ms += 2_000;
+    let auction = fixture.network.create_bond_auction(&order_id);
+    let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+    fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
+        [(derive_test_key(late_dealer), backlog_ms)].into();
+    fixture.run_for(1_000);
+    order_digest
+}
+
 #[test]
 fn wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget() {
-    let mut market = vireo_prover::testing::create_market_spec();
-    let hung_dealer = market.members.iter_mut().find(|member| member.id.as_str() == "dealer-0").unwrap();
-    hung_dealer.gateway = get_gateway_key("dealer-1");
-    let mut fixture = Fixture::with_market(1, market);
-    let mut submit_order = |late_dealer: &str, backlog_ms: u64| {
-        let order_id = fixture.prepare_order();
-        fixture.network.expiry_ms += 2_000;
-        let auction = fixture.network.create_bond_auction(&order_id);
-        let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
-        fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
-            [(derive_test_key(late_dealer), backlog_ms)].into();
-        fixture.run_for(1_000);
-        order_digest
-    };
-    (0..100).for_each(|_| _ = submit_order("dealer-0", DEAD_GATEWAY_MS));
+    let mut fixture = create_fixture_with_shared_gateway();
+    (0..100).for_each(|_| _ = submit_late_order(&mut fixture, "dealer-0", DEAD_GATEWAY_MS));
 
-    let order_digest = submit_order("dealer-1", 3_500);
+    let order_digest = submit_late_order(&mut fixture, "dealer-1", 3_500);
     fixture.wait_for_outcomes(5_000);
 
     fixture.assert_best_quote_won(order_digest);
+}
+
+#[test]
+fn stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late() {
+    let mut fixture = create_fixture_with_shared_gateway();
+
+    // Each dealer extends auctions for 81 s of these 180 s, which is within its own budget with its refill.
+    for dealer in ["dealer-0", "dealer-1"].repeat(36) {
+        submit_late_order(&mut fixture, dealer, 3_500);
+        fixture.run_for(1_500);
+    }
+    fixture.wait_for_outcomes(5_000);
+
+    let is_incomplete = |message: &PeerMessage| matches!(message, PeerMessage::Proposal(proposal) if proposal.auctions.iter().any(|auction| !auction.is_complete()));
+    assert!(fixture.count_peer_messages(is_incomplete) > 0, "every auction has waited for its late answer");
 }
