@@ -25,8 +25,8 @@ The first version summed a gateway's outages, which an independent model reviewe
 **One new excuse.** In seed 82814, a halt kept a wiped gateway from catching up for 2 s after its restart. The oracle counted the recovery from the restart, so it missed that the fault
 reached a short-lived order 1.1 s after the halt. That is [an open limit](bug-withheld-requests-lost-the-best-quote.md). Such a halt now counts as the gateway's fault, for short lifetimes only.
 
-**One excuse that returned.** In seed 86153 a halt of 12 s and six refused matches of a lying dealer used up the default lifetime, which is computed for that dealer alone. A halt again excuses an expiry,
-but only of an order that names the lying dealer.
+**One excuse that returned.** In seed 86153 a halt of 12 s and six refused matches of a lying dealer used up the default lifetime, which is computed for that dealer alone. A halt of over the quote timeout plus 3 s again excuses an expiry,
+but only of an order that names the lying dealer and had over two attempts.
 
 **Cost.** None for the product.
 

@@ -122,10 +122,13 @@ impl Oracle {
         }
         let list_faults =
             || self.list_concurrent_faults(planned).filter(|fault| affects_gateway(fault, planned.client));
-        compute_longest_outage_ms(list_faults()) > DIRECTORY.market.quote_timeout_ms + MAX_RESTART_MARGIN_MS
+        let max_outage_ms = DIRECTORY.market.quote_timeout_ms + MAX_RESTART_MARGIN_MS;
+        let halts = self.list_concurrent_faults(planned).filter(|fault| self.can_halt_ledger(fault));
+        let attempt_count = self.attempts.get(&planned.order.order_id).map_or(0, Vec::len);
+        compute_longest_outage_ms(list_faults()) > max_outage_ms
             || list_faults().any(|fault| fault.kind == FaultKind::Rollback)
-            // The default lifetime covers a lying dealer's attempts, or a halt, but not both.
-            || (planned.get_prices(LYING_DEALER).is_some() && self.list_concurrent_faults(planned).any(|fault| self.can_halt_ledger(fault)))
+            // The default lifetime covers a lying dealer's attempts, or a long halt, but not both.
+            || (planned.get_prices(LYING_DEALER).is_some() && attempt_count > 2 && compute_longest_outage_ms(halts) > max_outage_ms)
     }
 
     /// Returns whether a node that `planned` has used had a fault within its `lifetime_ms`, or tells a lie that delays.
