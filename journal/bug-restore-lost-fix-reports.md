@@ -10,11 +10,11 @@
 The log is copied after the gateway's own, so it has every order that the gateway's log has.
 
 **Failed attempt.** With the log alone, an order that reached it during the backup and was then cancelled traded after a restore within its lease, as an independent model tester showed.
-The restore now makes each open order in the FIX log stale.
+The restore now makes each open order in the FIX log stale. Another tester found that the repeated fills lacked `97=Y`, so it also marks each session as replaying.
 
 **Not covered.** A session whose first Logon followed the backup looks like a new one, as on an empty disk. Starting every such session at the backup's time would report
 earlier trades to members that have booked them from another API.
 
 **Cost.** A backup grows by the FIX log. Fills and Confirmations since the backup are sent again, under their original ids. Backups of earlier releases still need `20002=Y`.
 
-**Tests.** `copy_the_fix_log_of_a_gateway_after_its_own_log` and `start_no_order_from_the_log_of_a_backup`.
+**Tests.** `copy_the_fix_log_of_a_gateway_after_its_own_log`, `start_no_order_from_the_log_of_a_backup` and `mark_the_fills_since_a_backup_as_possible_resends`.

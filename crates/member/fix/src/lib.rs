@@ -27,7 +27,7 @@ mod terms;
 
 pub use acceptor::{Acceptor, AcceptorConfig, Input};
 pub use context::{Action, ConnectionId, Effects, Time};
-pub use restore::abandon_open_orders;
+pub use restore::prepare_restored_log;
 pub use server::serve;
 
 /// The acceptor's SenderCompID. A member's is its member id.

@@ -8,23 +8,27 @@ use vireo_runtime::{Log, LogCommand};
 use crate::storage::{LOG_DIRECTORY, LogRecord, LogWriter};
 
 /// Makes each open order in the log in `data_directory` stale, since it may have been cancelled after the backup.
-/// The acceptor then reports its outcome, and never starts it.
-pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
+/// The acceptor then reports its outcome, and never starts it. The trades since the backup are reported as a replay.
+pub fn prepare_restored_log(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
     let (mut log, entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
-    let mut open_orders = BTreeMap::new();
-    let mut writer = LogWriter::recover(network_id, usize::MAX, entries.as_slice(), |member, change, _| {
-        match change {
+    let (mut open_orders, mut cursors) = (BTreeMap::new(), BTreeMap::new());
+    let mut writer =
+        LogWriter::recover(network_id, usize::MAX, entries.as_slice(), |member, change, _| match change {
             LogRecord::Order(nullifier, Some(order)) => {
-                open_orders.insert((member.clone(), nullifier), order)
+                open_orders.extend([((member.clone(), nullifier), order)])
             }
-            LogRecord::Order(nullifier, None) => open_orders.remove(&(member.clone(), nullifier)),
-            _ => None,
-        };
-    })?;
+            LogRecord::Order(nullifier, None) => drop(open_orders.remove(&(member.clone(), nullifier))),
+            LogRecord::Cursor(cursor) => cursors.extend([(member.clone(), cursor)]),
+            _ => {}
+        })?;
+    let order_changes = open_orders.into_iter().map(|((member, nullifier), order)| {
+        (member, LogRecord::Order(nullifier, Some(Arc::new(Arc::unwrap_or_clone(order).into_stale()))))
+    });
+    let cursor_changes =
+        cursors.into_iter().map(|(member, cursor)| (member, LogRecord::Cursor(cursor.into_replaying())));
     let mut commands = Vec::new();
-    for ((member, nullifier), order) in open_orders {
-        let order = Arc::new(Arc::unwrap_or_clone(order).into_stale());
-        writer.append_change(&member, LogRecord::Order(nullifier, Some(order)));
+    for (member, change) in order_changes.chain(cursor_changes) {
+        writer.append_change(&member, change);
         writer.flush_entry(Vec::new(), &mut commands);
     }
     for command in commands {

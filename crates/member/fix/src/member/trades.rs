@@ -28,6 +28,12 @@ pub(crate) struct TradeCursor {
     is_replaying: bool,
 }
 
+impl TradeCursor {
+    pub fn into_replaying(self) -> Self {
+        Self { is_replaying: true, ..self }
+    }
+}
+
 /// A trade whose fills are reported, and whose final event is not.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingTrade {

@@ -306,11 +306,8 @@ fn submit_an_acknowledged_order_that_a_kill_kept_from_the_gateway() {
     fixture.expect_messages(&client, &["35=A", "150=F|11=A1"]);
 }
 
-#[test]
-fn start_no_order_from_the_log_of_a_backup() {
-    let mut fixture = Fixture::new();
-    let mut client = fixture.start_session(CLIENT);
-    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+/// Restarts the acceptor on its log, as a restore leaves that.
+fn restore_backup(fixture: &mut Fixture) {
     let directory = tempfile::tempdir().unwrap();
     let open_log = || vireo_runtime::Log::open(directory.path().join("fix")).unwrap();
     let mut log = open_log().0;
@@ -319,11 +316,39 @@ fn start_no_order_from_the_log_of_a_backup() {
     }
     log.sync().unwrap();
     drop(log);
-
-    vireo_fix::abandon_open_orders(directory.path(), fixture.config.network_id).unwrap();
+    vireo_fix::prepare_restored_log(directory.path(), fixture.config.network_id).unwrap();
     fixture.log = open_log().1.map(|entry| (0, entry)).collect();
     fixture.restart_process();
     fixture.run_until_idle();
+}
+
+#[test]
+fn mark_the_fills_since_a_backup_as_possible_resends() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let backup = fixture.log.clone();
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.expect_messages(&client, &["150=F|11=A1"]);
+    fixture.log = backup;
+
+    restore_backup(&mut fixture);
+
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.expect_messages(&client, &["35=A", "150=F|97=Y"]);
+    fixture.submit_order(&mut client, "A2");
+    fixture.gateway.start_trade("A2", "99.5");
+    assert_eq!(fixture.expect_messages(&client, &["150=F|11=A2"])[0].find_value(97), None);
+}
+
+#[test]
+fn start_no_order_from_the_log_of_a_backup() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+
+    restore_backup(&mut fixture);
 
     let status = fixture.gateway.get_status("A1");
     assert!(matches!(status.state, vireo_gateway::api::OrderState::Failed { .. }), "{status:?}");
