@@ -14,6 +14,6 @@ and had the title `Closing prices, Friday, January 8, 2027` refused.
 
 **Rejected.** Taking the first row with the required columns as the header. A title such as `Date,2027-01-09` would then be the header of a file of holidays.
 
-**Cost.** A title that looks like such a row is refused. Rows above the header that have no header of their own and another delimiter still count as titles.
+**Cost.** A title that looks like such a row is refused. Rows above the header that have no header of their own and another delimiter or shifted columns still count as titles.
 
 **Test.** `refuse_concatenated_files_whose_headers_differ`.

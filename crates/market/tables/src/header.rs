@@ -124,13 +124,14 @@ impl Header {
         Err(source.create_row_error(self.start_offset, Some(index), message))
     }
 
-    /// Returns whether this row names two columns of `schema`, or its only required one.
+    /// Returns whether this row names every required column of `schema`, or two columns and is no comment.
     fn is_header(&self, schema: &[Column]) -> bool {
         let has_column = |column: &Column| !column.is_required || self.find_field_index(*column).is_some();
-        self.fields.len() >= 2 || (!self.fields.is_empty() && schema.iter().all(has_column))
+        (self.fields.len() >= 2 && !self.names[0].trim().starts_with('#'))
+            || (!self.fields.is_empty() && schema.iter().all(has_column))
     }
 
-    /// Returns whether `record` has a number under one of this header's amounts or prices.
+    /// Returns whether `record` has a number under one of this header's amounts or prices. One after a space is prose.
     fn has_number(&self, record: &StringRecord) -> bool {
         let is_number = |cell: &str| {
             !cell.is_empty()
@@ -142,7 +143,7 @@ impl Header {
             .fields
             .iter()
             .filter(|(column, _)| matches!(column.kind, ColumnKind::Amount | ColumnKind::Rate)))
-        .any(|&(_, index)| record.get(index).is_some_and(|cell| is_number(cell.trim())))
+        .any(|&(_, index)| record.get(index).is_some_and(is_number))
     }
 
     /// Refuses a data row above the header, where sorting a sheet or concatenating files puts some.

@@ -156,7 +156,7 @@ impl Table {
         let (cell_count, column_count) = (record.len(), names.len());
         let is_commented = {
             let text = self.source.text[position.0..]
-                .trim_start_matches(|character| character != delimiter && matches!(character, ' ' | '\t'));
+                .trim_start_matches(|character: char| character != delimiter && character.is_whitespace());
             text.starts_with('#') || text.starts_with("//")
         };
         let (index, message) = if is_commented && !self.reads_commented_rows {

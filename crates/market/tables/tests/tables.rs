@@ -63,6 +63,8 @@ fn refuse_concatenated_files_whose_headers_differ() {
     for text in [
         "Orders, Monday\n\nid,amount,note\nA,1,\n\u{feff}ID,Amount,Note\nB,2,\n",
         "id,amount\nid,amount,price\nA,1,\nB,2,99\n",
+        "Orders, 2027, Friday, desk A\nid,amount\nA,1\nB,2\n",
+        "# Sorted by desk, amount, price\nOrders\nid,amount,price\nA,1,\nB,2,\n",
         "Closing prices, Friday, January 8, 2027\nid,amount\nA,1\nB,2\n",
     ] {
         assert_eq!(read_ids(text, &[]).unwrap(), ["A", "B"], "{text}");
@@ -173,6 +175,7 @@ fn refuse_a_row_that_may_be_commented_out() {
         "note,id,amount\n#,A,1\n",
         "id,amount\n\t#A,1\n",
         "id,amount\n// A,1\n",
+        "id,amount\n\u{a0}#A,1\n",
     ] {
         let error = read_ids(text, &[]).expect_err(text);
         assert_eq!((error.line, error.column), (Some(2), Some(1)), "{error}");
