@@ -11,6 +11,6 @@
 **Failed first.** An independent model reviewer saw that this alone let a modified gateway with five dealers quote late all the time. A wait that ends in a quote or decline now also counts against one budget of the gateway.
 A hung program gives neither.
 
-**Cost.** A program that keeps stalling for under 3 s and then answers still spends that shared budget, since a venue cannot tell it from a gateway that quotes late on purpose.
+**Cost.** Two programs that keep stalling for under 3 s and then answer use up that shared budget, since a venue cannot tell them from a gateway that quotes late on purpose. One such program did not, in 200 s on virtual time.
 
 **Tests.** `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget` and `stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late`.

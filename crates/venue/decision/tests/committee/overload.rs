@@ -94,3 +94,20 @@ fn stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late() {
     let is_incomplete = |message: &PeerMessage| matches!(message, PeerMessage::Proposal(proposal) if proposal.auctions.iter().any(|auction| !auction.is_complete()));
     assert!(fixture.count_peer_messages(is_incomplete) > 0, "every auction has waited for its late answer");
 }
+
+#[test]
+#[should_panic(expected = "a late quote has won beyond the budget")]
+fn refuse_the_quote_of_a_gateway_that_is_always_one_quote_timeout_late() {
+    let mut fixture = Fixture::new(1);
+    // These auctions need over twice the budget of 60 s.
+    (0..200).for_each(|_| _ = submit_late_order(&mut fixture, "dealer-1", 2_000));
+
+    let digests = [(); 20].map(|()| submit_late_order(&mut fixture, "dealer-1", 2_000));
+    fixture.wait_for_outcomes(5_000);
+
+    let is_won = |order_digest: &Digest| {
+        let order = &fixture.orders[order_digest];
+        order.notice.as_ref().unwrap().decision.decision == derive_decision(&order.auction)
+    };
+    assert!(!digests.iter().all(is_won), "a late quote has won beyond the budget");
+}
