@@ -961,6 +961,23 @@ fn list_a_corrected_coupon_that_no_announcement_covers_and_pay_it_once_after_its
 }
 
 #[test]
+#[should_panic(expected = "the corrected coupon has no record")]
+fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
+    for issue_date in ["2027-01-25", "2026-10-01"] {
+        let mut fixture = create_fixture(1);
+        set_first_period(&mut fixture, "2027-01-25", "2027-02-08");
+        announce_dated_coupon(&mut fixture, "2027-02-08");
+        roll_date(&mut fixture, "2027-02-01");
+
+        set_first_period(&mut fixture, issue_date, "2027-02-01");
+
+        let status_count = list_coupon_statuses(&mut fixture, "2027-02-01").len();
+        assert!(status_count == 1 || issue_date != "2027-01-25", "the control lists no coupon");
+        assert_eq!(status_count, 1, "the corrected coupon has no record");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the moved coupon is unpaid")]
 fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
     let mut fixture = create_fixture(1);
