@@ -14,6 +14,6 @@ and had the title `Closing prices, Friday, January 8, 2027` refused.
 
 **Rejected.** Taking the first row with the required columns as the header. A title such as `Date,2027-01-09` would then be the header of a file of holidays.
 
-**Cost.** A title that looks like such a row is refused. Rows above the header that have no header of their own and another delimiter or shifted columns still count as titles.
+**Cost.** A title that looks like such a row is refused. Rows above the header that have no header of their own and another delimiter, shifted columns or a space before each number still count as titles.
 
-**Test.** `refuse_concatenated_files_whose_headers_differ`.
+**Tests.** `refuse_concatenated_files_whose_headers_differ`. `refuse_a_row_above_the_header_that_has_another_delimiter` is expected to fail: a title is any text, and each wider rule has refused real ones.

@@ -20,5 +20,7 @@ The budget of 60 s bounds the delay. The same argument holds for [two late deale
 **Open: a lying leader can feign an overload.** It answers polls at once, so that it stays leader, and raises the delay of its other acknowledgements along with the gateway's timeout. Orders that name such a gateway then expire, and no other order is affected.
 A correct leader that is short of CPU for its rounds, while the other members idle, shows the gateway slow acknowledgements of one member too. Ignoring those would let the auctions of a starved machine close without late gateways again, so it was not built.
 
+**Cost.** None was measured. A gateway without blocks now shows its dealer price requests that it used to decline.
+
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_gateway_that_lacks_its_lease_for_two_auctions`, which the failed attempt breaks, and `decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger`.
 `trade_in_the_first_auction_beside_a_running_gateway_that_never_responds`, `trade_in_the_first_auction_beside_a_gateway_that_never_regains_its_lease` and `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` are expected to fail.

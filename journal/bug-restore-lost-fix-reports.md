@@ -13,7 +13,7 @@ The log is copied after the gateway's own, so it has every order that the gatewa
 The restore now makes each open order in the FIX log stale. Another tester found that the repeated fills lacked `97=Y`, so it also marks each session as replaying.
 
 **Not covered.** A session whose first Logon followed the backup looks like a new one, as on an empty disk. Starting every such session at the backup's time would report
-earlier trades to members that have booked them from another API.
+earlier trades to members that have booked them from another API. `report_the_fills_of_a_session_whose_first_logon_followed_the_backup` is expected to fail.
 
 **Cost.** A backup grows by the FIX log. Fills and Confirmations since the backup are sent again, under their original ids. Backups of earlier releases still need `20002=Y`.
 

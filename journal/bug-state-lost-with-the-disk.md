@@ -47,7 +47,7 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
   Two more designs were considered and not built. A front end cannot report an order that its core has lost, since its own state is on the same disk. A copy that no reply waits for still
   loses the orders of the last second, which is where most open orders are, and all but the six or so that a delta holds.
   `gateway::report_an_open_order_after_the_loss_of_its_disk` is expected to fail.
-- **The reasons of failures beyond the ring** are on one disk, although [their orders never trade](bug-overwritten-failure-traded.md). A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
+- **The reasons of failures beyond the ring** are on one disk, although [their orders cannot trade](bug-overwritten-failure-traded.md) until the gateway has had 11 million. A failed order costs its member nothing, so nodes that kept all of them would give each gateway unbounded storage, and any bound
   only moves the loss. `gateway::keep_a_failure_that_is_older_than_the_ring_of_pages_after_the_loss_of_its_disk` is expected to fail.
 
 ## Later corrections

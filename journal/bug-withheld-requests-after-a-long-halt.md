@@ -9,4 +9,6 @@ None did in one run with an intact disk, or in one whose halt ended 8 s after th
 
 **Fix.** A withheld request [gets no response](bug-withheld-requests-lost-the-best-quote.md), so the auction is repeated for as long as the gateway's heartbeats arrive, whenever it reconnected.
 
+**Cost.** Each repeat takes the quote timeout plus 3 s. An order with under two quote timeouts plus 13 s left still gets the timeout, and is repeated only within those 10 s.
+
 **Test.** `trade_an_order_whose_only_dealer_returned_with_an_empty_disk_early_in_a_long_halt`.

@@ -72,6 +72,12 @@ fn refuse_concatenated_files_whose_headers_differ() {
 }
 
 #[test]
+#[should_panic(expected = "a data row is skipped as a title")]
+fn refuse_a_row_above_the_header_that_has_another_delimiter() {
+    assert!(read_ids("A;1;99\nid,amount,price\nB,2,99\n", &[]).is_err(), "a data row is skipped as a title");
+}
+
+#[test]
 fn ignore_comments_and_the_columns_that_the_user_names() {
     let text = "id,Notes,amount,# desk,Trader Name\nA,\"first, and\nsecond line\",1,rates,x\nB,,2,,\n";
     assert_eq!(read_ids(text, &["trader_name"]).unwrap(), ["A", "B"]);

@@ -343,6 +343,28 @@ fn mark_the_fills_since_a_backup_as_possible_resends() {
 }
 
 #[test]
+#[should_panic(expected = "the fill is not reported")]
+fn report_the_fills_of_a_session_whose_first_logon_followed_the_backup() {
+    let mut fixture = Fixture::new();
+    let backup = fixture.log.clone();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.close_connection(client.connection);
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.advance_time(1_000);
+    fixture.log = backup;
+
+    restore_backup(&mut fixture);
+
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.run_until_idle();
+    let messages = fixture.take_messages(&client);
+    assert!(messages[0].matches_pattern("35=A"));
+    assert!(messages.iter().any(|message| message.matches_pattern("150=F")), "the fill is not reported");
+}
+
+#[test]
 fn start_no_order_from_the_log_of_a_backup() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);

@@ -152,25 +152,48 @@ fn trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_aucti
     }
 }
 
-#[test]
-fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order() {
+/// Returns once the second dealer's own order `hedge` has timed out, and it has sent a quote for the client's order `a`.
+fn quote_after_own_timeout(is_rival_paused: bool) -> Fixture {
     let (mut fixture, member) = (Fixture::new(6), parse_member(DEALERS[1]));
     fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION / 2; 20]);
     fixture.prices.remove(DEALERS[0]);
     let mut order = NewOrder { dealers: vec![parse_member(DEALERS[0])], ..create_long_order("hedge") };
     (order.lines[0].side, order.lines[0].quantity) = (vireo_protocol::Side::Sell, 9 * MILLION);
-    fixture.start_call(DEALERS[1], Call::SubmitOrder { member: member.clone(), order });
+    fixture.start_call(DEALERS[1], Call::SubmitOrder { member, order });
     fixture.wait_for_state("hedge", |status| matches!(status.state, OrderState::Failed { .. }));
+    if is_rival_paused {
+        fixture.simulation.pause_node(get_gateway(DEALERS[0]));
+    }
     let mut order = create_long_order("a");
     order.lines[0].quantity = 3 * MILLION;
     fixture.submit_order(&order).unwrap();
     fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
+    fixture
+}
+
+#[test]
+fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order() {
+    let (mut fixture, member) = (quote_after_own_timeout(false), parse_member(DEALERS[1]));
 
     fixture.send_call(DEALERS[1], Call::CancelOrder { member, order_id: "hedge".to_owned() }).unwrap();
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     assert_eq!(fixture.count_refusals(), 0);
+}
+
+#[test]
+#[should_panic(expected = "the restart has voided a quote")]
+fn refuse_no_quote_of_a_dealer_that_restarts_after_its_own_order_has_timed_out() {
+    let mut fixture = quote_after_own_timeout(true);
+    fixture.run_for(50);
+
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    fixture.run_for(600);
+    fixture.simulation.resume_node(get_gateway(DEALERS[0]));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 0, "the restart has voided a quote");
 }
 
 /// Cancels "a" while "b" holds its note without a quote. Returns whether "a" trades if it is started after `delay_ms`.
