@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::Digest;
-use vireo_gateway::api::{OrderStatus, QuoteState};
+use vireo_gateway::api::{OrderState, OrderStatus, QuoteState};
 use vireo_protocol::{Header, Nullifier};
 
 use super::Oracle;
@@ -25,6 +25,8 @@ pub struct Exposure {
     pub stopped_members: BTreeMap<String, bool>,
     /// By order id.
     deadlines_ms: BTreeMap<String, u64>,
+    /// The latest possible deadline of each order that is open again after a disk loss, until it shows a new one.
+    estimated_deadlines_ms: BTreeMap<String, u64>,
     /// The quotes that cannot trade, by order digest and dealer.
     ended_quotes: BTreeMap<(Digest, String), QuoteState>,
 }
@@ -56,11 +58,21 @@ impl Oracle {
 
     /// Checks that the deadline in `status` honours the order's lifetime, and does not move.
     pub fn check_deadline(&mut self, status: &OrderStatus) -> CheckResult {
-        let (order_id, Some(deadline_ms)) = (&status.order_id, status.deadline_ledger_ms) else {
-            return Ok(());
-        };
+        let order_id = &status.order_id;
         let planned = &self.workload.orders[order_id];
         let max_start_ms = self.get_header().ledger_time_ms + ESTIMATE_TOLERANCE_MS;
+        // An order that a lost disk has made new again can trade before its new deadline is shown.
+        let is_restarted = status.state == OrderState::Open
+            && self.has_lost_disk(planned.client)
+            && self.exposure.deadlines_ms.contains_key(order_id);
+        let max_deadline_ms =
+            planned.order.lifetime_ms.filter(|_| is_restarted).map(|lifetime_ms| max_start_ms + lifetime_ms);
+        let Some(deadline_ms) = status.deadline_ledger_ms else {
+            self.exposure
+                .estimated_deadlines_ms
+                .extend(max_deadline_ms.map(|deadline_ms| (order_id.clone(), deadline_ms)));
+            return Ok(());
+        };
         require!(
             P12,
             planned.order.lifetime_ms.is_none_or(|lifetime_ms| deadline_ms <= max_start_ms + lifetime_ms),
@@ -69,13 +81,17 @@ impl Oracle {
         let has_lost_disk = self.has_lost_disk(planned.client);
         let known_ms = self.exposure.deadlines_ms.entry(order_id.clone()).or_insert(deadline_ms);
         require!(P12, *known_ms == deadline_ms || has_lost_disk, "the deadline of {order_id} has moved");
+        if deadline_ms > *known_ms {
+            self.exposure.estimated_deadlines_ms.remove(order_id);
+        }
         *known_ms = deadline_ms.max(*known_ms);
         Ok(())
     }
 
     /// Checks a trade that the ledger accepted at `ledger_time_ms`, once its client knows that it is final.
     pub(super) fn check_trade_time(&self, order_id: &str, ledger_time_ms: u64) -> CheckResult {
-        let deadline_ms = self.exposure.deadlines_ms.get(order_id);
+        let deadline_ms =
+            self.exposure.deadlines_ms.get(order_id).max(self.exposure.estimated_deadlines_ms.get(order_id));
         require!(
             P12,
             deadline_ms.is_none_or(|deadline_ms| ledger_time_ms < *deadline_ms),
