@@ -21,3 +21,6 @@ With that fix and [the second poll](bug-short-windows-of-late-readers.md), on ne
 | The later one | 0.9, 1.2, 10.9 | 99.97, 99.97, **95.36** | 617, 603, 1,325 | 10.66, 10.53, 10.08 | 43, 42, 77 |
 
 Stolen CPU decides such a run: with 16 and 20% of it, `47127f6` was 74.8 and 35.8% on time. The remaining 0.4 to 0.5 ms are mostly in the core threads of decision nodes and gateways, and were not profiled.
+
+The comparison on `11e8acc` is in [Performance](../docs/performance.md#this-release). One of its runs was 99.85% on time with only 1.0% of stolen CPU, and its late orders were not traced.
+That share is of the whole run, and those above are of the order flow, so they are about twice as high for the same load on the host.
