@@ -12,6 +12,12 @@ It challenged the honest claim, which cost either its own bond, or the venue's b
 **What follows from the design.** If no reachable party has the decision, an honest claim of a stopped venue looks like a false claim of a silent one. A watcher that never
 challenges on silence lets that venue settle false claims. Once anyone challenges, a claim without timely evidence must be rejected and lose its bond, whatever kept its venue silent.
 
-**Open.** A gateway does not serve a decision that it verified before its own restart, nor ask for a claim that it restored from a checkpoint.
+**After a restart** a gateway neither served a decision that it had verified earlier, nor asked for a claim from its checkpoint. An independent model audit of the journal named this gap,
+and both cases repeated in simulation. Both lacked the claim's parties, which the hosted party's pending trade now supplies. A request for a decision that is not in memory starts
+the client's search of its auction archive, which a defence already uses. That is at most one more pass over the archive's tail after a start, and no cost in normal running.
 
-**Tests.** `spoiled_attempts/venue_outages.rs`. `challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has` is expected to fail.
+**Open.** A dealer's gateway has no archive, so its restart drops the decisions that it has verified. Logging them was rejected, not built: it would add each claim's decision to the log and to every checkpoint.
+It would help only a client that missed its notice, although the venue sends that notice before the claim exists.
+
+**Tests.** `spoiled_attempts/venue_outages.rs`, where `ask_the_other_party_for_the_decision_of_a_claim_from_a_checkpoint` and `serve_the_decision_of_a_clients_claim_from_the_auction_archive_after_a_restart` failed without the second fix.
+`challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has` and `serve_the_decision_of_a_dealers_claim_after_a_restart` are expected to fail.

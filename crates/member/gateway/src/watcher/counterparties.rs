@@ -16,32 +16,57 @@ pub(super) const COUNTERPARTY_INDEX: usize = VENUE_COMMITTEE_SIZE;
 
 /// The verified decision behind a pending claim, without what only one party may read.
 pub(super) struct Backing {
-    reference: TradeReference,
+    /// `None` for a claim that precedes this process.
+    reference: Option<TradeReference>,
     certificate: Arc<DecisionCertificate>,
     notice: SealedNotice,
 }
 
 impl Backing {
-    pub fn new(reference: TradeReference, Notice { certificate, sealed, .. }: &Notice) -> Self {
+    pub fn new(reference: Option<TradeReference>, Notice { certificate, sealed, .. }: &Notice) -> Self {
         let (order_digest, decision) = (sealed.order_digest, sealed.decision.clone());
         let notice = SealedNotice { order_digest, decision, winner: None, sealed_quotes: Memo(Vec::new()) };
         Self { reference, certificate: certificate.clone(), notice }
     }
 }
 
-/// Returns the gateway of the party that this gateway does not host, if there is one.
-pub(super) fn find_counterparty_gateway(context: &Context, reference: &TradeReference) -> Option<PublicKey> {
-    let mut parties = [reference.client, reference.dealer].into_iter();
-    let account = parties.find(|account| context.accounts.find_account(account).is_none())?;
-    Some(context.market.get_member_by_account(&account)?.gateway)
+/// Returns the gateway of the party of `claim` that this gateway does not host, if there is one.
+///
+/// Without `reference`, the hosted party's pending trade names the other.
+pub(super) fn find_counterparty_gateway(
+    context: &Context,
+    claim: &Nullifier,
+    reference: Option<TradeReference>,
+) -> Option<PublicKey> {
+    let is_unhosted = |account: &PublicKey| context.accounts.find_account(account).is_none();
+    let member = match reference {
+        Some(TradeReference { client, dealer, .. }) => {
+            context.market.get_member_by_account(&[client, dealer].into_iter().find(is_unhosted)?)
+        }
+        None => {
+            let trade = context.accounts.iter().find_map(|account| account.pending_trades.get(claim))?;
+            context.market.get_member(trade.status.counterparty.as_ref()?)
+        }
+    };
+    member.filter(|member| is_unhosted(&member.address.account)).map(|member| member.gateway)
 }
 
 impl Watcher {
-    pub fn serve_decisions(&self, context: &mut Context, gateway: PublicKey, claims: &[(Nullifier, Digest)]) {
-        for backing in
-            claims.iter().take(MAX_CLAIMS_PER_FETCH).filter_map(|(claim, _)| self.backings.get(claim))
-        {
-            if find_counterparty_gateway(context, &backing.reference) == Some(gateway) {
+    /// Sends `gateway` the decisions of those of `claims` whose other party it hosts.
+    ///
+    /// A decision that an earlier process verified is read from the auction archive, for the next request.
+    pub fn serve_decisions(
+        &mut self,
+        context: &mut Context,
+        gateway: PublicKey,
+        claims: &[(Nullifier, Digest)],
+    ) {
+        for (claim, _) in claims.iter().take(MAX_CLAIMS_PER_FETCH) {
+            let Some(backing) = self.backings.get(claim) else {
+                self.own_claims.request_search(claim);
+                continue;
+            };
+            if find_counterparty_gateway(context, claim, backing.reference) == Some(gateway) {
                 let (certificate, notices) = ((*backing.certificate).clone(), vec![backing.notice.clone()]);
                 context.effects.outbox.send(gateway, &ToMember::Matched { certificate, notices });
             }
@@ -60,8 +85,7 @@ impl Watcher {
             && let Some(claim) =
                 self.claim_index.get(&(certificate.venue, sealed.decision.decision.trade_digest))
             && let Some(watched) = self.claims.get_mut(claim)
-            && watched.reference.and_then(|reference| find_counterparty_gateway(context, &reference))
-                == Some(gateway)
+            && find_counterparty_gateway(context, claim, watched.reference) == Some(gateway)
         {
             watched.add_notice(Notice {
                 sender_index: COUNTERPARTY_INDEX,

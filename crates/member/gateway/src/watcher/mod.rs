@@ -123,7 +123,7 @@ pub(crate) struct Watcher {
     /// The nullifier of each of `claims`, by venue and trade digest.
     claim_index: HashMap<(VenueId, Digest), Nullifier>,
     early_notices: EarlyNotices,
-    /// The verified decisions of the claims that are still pending and unchallenged.
+    /// The verified decisions of pending claims.
     backings: HashMap<Nullifier, Backing>,
     pub own_claims: OwnClaims,
     pub missing_notices: missing_notices::MissingNotices,
@@ -301,8 +301,9 @@ impl Watcher {
             if let Some(&WatchedClaim { reference, .. }) = self.claims.get(&nullifier) {
                 backed_claims.push(nullifier);
                 self.remove_claim(&nullifier);
-                self.backings
-                    .extend(reference.map(|reference| (nullifier, Backing::new(reference, &notice))));
+                self.backings.insert(nullifier, Backing::new(reference, &notice));
+            } else if self.own_claims.contains_claim(&nullifier) {
+                self.backings.entry(nullifier).or_insert_with(|| Backing::new(None, &notice));
             }
             self.own_claims.add_notice(&nullifier, notice);
         }
@@ -352,8 +353,7 @@ impl Watcher {
                 ledger_time_ms + COUNTERPARTY_LEAD_MS,
                 watched.fetch_count + 1,
                 parameters,
-            ) && let Some(gateway) =
-                watched.reference.and_then(|reference| find_counterparty_gateway(context, &reference))
+            ) && let Some(gateway) = find_counterparty_gateway(context, &nullifier, watched.reference)
             {
                 counterparty_fetches
                     .entry(gateway)

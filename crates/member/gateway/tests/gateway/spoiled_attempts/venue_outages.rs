@@ -3,11 +3,11 @@
 use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{Event, Mode, wire::Envelope};
 
-use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+use crate::{faults::write_checkpoint, fixture::*, modified_gateway::FAULTY_CLIENT};
 
 /// Returns a fixture with a pending claim whose notice has not reached the gateways of `members`, and no running venue.
 fn create_claim(members: &[&str]) -> Fixture {
-    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    let mut fixture = Fixture::with_instruction_nodes(1).with_auction_archive().fund_members();
     let gateways: Vec<_> = members.iter().map(|member| get_gateway(member)).collect();
     fixture.simulation.set_message_filter(move |_, envelope| {
         !gateways.contains(&envelope.peer) || !matches!(envelope.decode(), Ok(ToMember::Matched { .. }))
@@ -23,9 +23,7 @@ fn create_claim(members: &[&str]) -> Fixture {
 }
 
 #[track_caller]
-fn check_claim_is_unchallenged(members: &[&str]) {
-    let mut fixture = create_claim(members);
-
+fn check_claim_is_unchallenged(mut fixture: Fixture) {
     fixture.run_for(21_000);
 
     let challenge_count = fixture.count_events(|event| matches!(event, Event::ClaimChallenged { .. }));
@@ -35,13 +33,42 @@ fn check_claim_is_unchallenged(members: &[&str]) {
 
 #[test]
 fn challenge_no_claim_of_a_stopped_venue_whose_decision_the_other_party_has() {
-    [CLIENT, DEALERS[1]].iter().for_each(|member| check_claim_is_unchallenged(&[member]));
+    [CLIENT, DEALERS[1]].iter().for_each(|member| check_claim_is_unchallenged(create_claim(&[member])));
 }
 
 #[test]
 #[should_panic(expected = "an honest claim is challenged")]
 fn challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has() {
-    check_claim_is_unchallenged(&[CLIENT, DEALERS[1]]);
+    check_claim_is_unchallenged(create_claim(&[CLIENT, DEALERS[1]]));
+}
+
+/// Returns the fixture of `create_claim`, after a restart of the gateway of `restarted_member`.
+fn restart_after_claim(member_without_notice: &str, restarted_member: &str, has_checkpoint: bool) -> Fixture {
+    let mut fixture = create_claim(&[member_without_notice]);
+    fixture.run_for(1_500);
+    if has_checkpoint {
+        write_checkpoint(&mut fixture);
+    }
+    fixture.simulation.restart_node(get_gateway(restarted_member));
+    fixture
+}
+
+#[test]
+fn ask_the_other_party_for_the_decision_of_a_claim_from_a_checkpoint() {
+    check_claim_is_unchallenged(restart_after_claim(CLIENT, CLIENT, true));
+}
+
+#[test]
+fn serve_the_decision_of_a_clients_claim_from_the_auction_archive_after_a_restart() {
+    for has_checkpoint in [false, true] {
+        check_claim_is_unchallenged(restart_after_claim(DEALERS[1], CLIENT, has_checkpoint));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an honest claim is challenged")]
+fn serve_the_decision_of_a_dealers_claim_after_a_restart() {
+    check_claim_is_unchallenged(restart_after_claim(CLIENT, DEALERS[1], false));
 }
 
 #[test]
