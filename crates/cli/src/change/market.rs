@@ -159,6 +159,9 @@ impl MarketProposal {
         if changes.iter().any(MarketChange::affects_coupons) {
             changes.push(MarketChange::RequireUnchangedCoupons);
         }
+        if changes.iter().any(|change| matches!(change, MarketChange::CorrectInstrument { .. })) {
+            changes.push(MarketChange::RequireCouponRecords);
+        }
         let update = MarketUpdate { salt: Digest(rand::random()), changes };
         market.check_update(&update).map_err(|error| InvalidArgument::new("change", error))?;
         Ok(update)

@@ -76,6 +76,9 @@ impl UpdateDescriber<'_> {
             MarketChange::RequireUnchangedCoupons => {
                 "do none of this if it conflicts with a coupon whose holders are recorded by then".to_owned()
             }
+            MarketChange::RequireCouponRecords => {
+                "do none of this if it leaves a past coupon without a record of its holders".to_owned()
+            }
             MarketChange::SetTimeZone(time_zone) => format!("set the time zone to {time_zone}"),
             MarketChange::AddHoliday(date) => format!("add the holiday {date}"),
             MarketChange::RemoveHoliday(date) => format!("remove the holiday {date}"),

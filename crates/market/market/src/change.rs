@@ -67,6 +67,8 @@ pub enum MarketChange {
     },
     /// Voids its update if that conflicts with a recorded coupon, which a roll after the operators' check can cause.
     RequireUnchangedCoupons,
+    /// Like [`Self::RequireUnchangedCoupons`], for a coupon that the update would detach without recording its holders.
+    RequireCouponRecords,
 }
 
 impl MarketChange {
@@ -226,6 +228,10 @@ pub enum UpdateError {
     )]
     ExtendsMaturedBond(InstrumentId),
     #[error(
+        "the correction gives bond {id} a coupon from {start_date} to {coupon_date}, whose record time has passed without a record of its holders; if the ledger is to pay it, first correct the bond to a period from {start_date} that trades still include, and then propose this again; otherwise set issue_date to {coupon_date} and state first_coupon_date"
+    )]
+    UnrecordedCoupon { id: InstrumentId, start_date: Date, coupon_date: Date },
+    #[error(
         "instrument {id} has the currencies of {listed_id}, and a trade on the ledger names only its currencies"
     )]
     DuplicatePair { id: InstrumentId, listed_id: InstrumentId },
@@ -317,7 +323,7 @@ impl MarketSpec {
                 self.history.roll_schedule = schedule.clone();
             }
             &MarketChange::SetCoverPrices { are_shown } => self.history.are_cover_prices_shown = are_shown,
-            MarketChange::RequireUnchangedCoupons => {}
+            MarketChange::RequireUnchangedCoupons | MarketChange::RequireCouponRecords => {}
             MarketChange::SetTimeZone(time_zone) => {
                 let previous = std::mem::replace(&mut self.calendar.time_zone, time_zone.clone());
                 self.history.superseded_time_zones.push((previous, ledger_time_ms));
@@ -443,6 +449,9 @@ impl Market {
         let next = spec.try_into()?;
         if committed.update.changes.contains(&MarketChange::RequireUnchangedCoupons) {
             self.check_coupons_unchanged(&next)?;
+        }
+        if committed.update.changes.contains(&MarketChange::RequireCouponRecords) {
+            self.check_coupons_recorded(&next)?;
         }
         Ok(next)
     }

@@ -315,4 +315,28 @@ impl Market {
         }
         Ok(())
     }
+
+    /// Fails if `next` detaches a coupon without a record, unless it precedes the bond's listing or its last detached coupon.
+    pub(crate) fn check_coupons_recorded(&self, next: &Self) -> Result<(), UpdateError> {
+        for (old, new) in self.instruments.iter().zip(&next.instruments).filter(|(old, new)| old != new) {
+            let Some((old_terms, terms)) = old.get_bond_terms().zip(new.get_bond_terms()) else { continue };
+            let (id, records) = (new.id.clone(), next.list_detached_coupons(&new.id));
+            let listing_date = self.get_listing_date(&id);
+            let first_date =
+                self.find_last_detached_coupon(&id).map_or(listing_date, |last| last.date.max(listing_date));
+            let is_recorded =
+                |coupon: &Coupon| records.iter().any(|record| record.coupon.date == coupon.date);
+            // A stored history may hold such a coupon already, which must not block later updates.
+            let was_detached = |coupon: &Coupon| {
+                old_terms.find_coupon(coupon.date).is_some_and(|old| old.is_detached(self.settlement_date))
+            };
+            let unrecorded = (terms.list_coupons(first_date))
+                .take_while(|coupon| coupon.is_detached(next.settlement_date))
+                .find(|coupon| !is_recorded(coupon) && !was_detached(coupon));
+            if let Some(Coupon { start_date, date: coupon_date, .. }) = unrecorded {
+                return Err(UpdateError::UnrecordedCoupon { id, start_date, coupon_date });
+            }
+        }
+        Ok(())
+    }
 }

@@ -75,6 +75,7 @@ impl Market {
         let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
         update.check_plausibility(&next.calendar)?;
         self.check_coupons_unchanged(&next)?;
+        self.check_coupons_recorded(&next)?;
         let mut named_assets = BTreeSet::<&Asset>::new();
         for change in &update.changes {
             let MarketChange::ListInstrument { instrument, issuer_indexes } = change else { continue };

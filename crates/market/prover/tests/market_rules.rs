@@ -2,13 +2,16 @@
 
 use std::{fmt::Debug, str::FromStr, sync::Arc};
 
+use jiff::ToSpan;
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{Digest, SigningKey};
 use vireo_market::{
-    BondInstrument, CommittedUpdate, Instrument, InstrumentError, InstrumentKind, Market, MarketChange,
-    MarketError, MarketUpdate, MissingReferenceData, ReferenceData, UpdateError,
+    BondInstrument, CommittedUpdate, CouponFrequency, CouponRecord, Date, Instrument, InstrumentError,
+    InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, MissingReferenceData, ReferenceData,
+    UpdateError,
 };
 use vireo_protocol::{Side, wire::encode};
-use vireo_prover::testing::{BOND_ID, create_market_spec, derive_test_key, derive_test_secret};
+use vireo_prover::testing::{BOND_ID, TestNetwork, create_market_spec, derive_test_key, derive_test_secret};
 
 const MILLION: u64 = 100_000_000;
 
@@ -340,6 +343,115 @@ fn correct_the_dates_of_a_bond_that_was_listed_after_its_last_coupon() {
     assert_eq!(
         market.check_update(&create_update(MarketChange::CorrectInstrument { previous, instrument })),
         Ok(())
+    );
+}
+
+/// Returns `change` with the conditions that `vireo change propose` adds to a correction.
+fn create_conditional_update(change: MarketChange) -> MarketUpdate {
+    let mut update = create_update(change);
+    update.changes.extend([MarketChange::RequireUnchangedCoupons, MarketChange::RequireCouponRecords]);
+    update
+}
+
+#[test]
+fn void_a_correction_that_a_roll_has_left_without_a_record_and_keep_a_stored_one() {
+    let listed = create_market();
+    let correction = create_correction(&listed, |bond| {
+        (bond.first_coupon_date, bond.maturity_date) =
+            (Some(parse_text("2027-02-01")), parse_text("2034-02-01"));
+        bond.issue_date = parse_text("2026-01-01");
+    });
+    let mut update = create_conditional_update(correction);
+    assert_eq!(listed.check_update(&update), Ok(()));
+    let market = apply_change(&listed, create_roll("2027-02-01"));
+
+    let next = market.apply_update(&CommittedUpdate { ledger_time_ms: 1, update: update.clone() });
+
+    let (start_date, coupon_date) = (parse_text("2026-01-01"), market.settlement_date);
+    let expected = UpdateError::UnrecordedCoupon { id: parse_text(BOND_ID), start_date, coupon_date };
+    assert_eq!(next.history.void_updates.get(&1), Some(&expected));
+    assert_eq!(update.changes.pop(), Some(MarketChange::RequireCouponRecords));
+    let stored = market.apply_update(&CommittedUpdate { ledger_time_ms: 1, update });
+    assert_ne!(stored.instruments, market.instruments);
+    let later_correction = create_correction(&stored, |bond| bond.coupon_percent = parse_text("6"));
+    assert_eq!(stored.check_update(&create_conditional_update(later_correction)), Ok(()));
+}
+
+fn add_days(date: Date, day_count: i64) -> Date {
+    parse_text(&(parse_text::<jiff::civil::Date>(&date.to_string()) + day_count.days()).to_string())
+}
+
+/// Changes some of the terms, to dates around `date`. The result may be invalid.
+fn randomize_terms(bond: &mut BondInstrument, date: Date, rng: &mut ChaCha8Rng) {
+    for _ in 0..rng.random_range(1..=4) {
+        match rng.random_range(0..7) {
+            0 => bond.issue_date = add_days(date, rng.random_range(-300..30)),
+            1 => bond.maturity_date = add_days(date, rng.random_range(-30..60)),
+            2 => bond.maturity_date = add_days(date, rng.random_range(60..800)),
+            3 => bond.first_coupon_date = Some(add_days(date, rng.random_range(-40..40))),
+            4 => bond.first_coupon_date = None,
+            5 => bond.ex_dividend_days = [0, 0, 3, 10][rng.random_range(0..4)],
+            _ => bond.coupon_frequency = parse_text(["0", "1", "2", "4"][rng.random_range(0..4)]),
+        }
+    }
+    let has_coupons = bond.coupon_frequency != CouponFrequency::Zero;
+    bond.coupon_percent = parse_text(if has_coupons { "4" } else { "0" });
+}
+
+#[test]
+fn record_each_coupon_once_or_refuse_a_random_correction() {
+    let (configuration, id) = (TestNetwork::default().configuration, parse_text(BOND_ID));
+    let list_records = |market: &Market| {
+        let records = market.list_recorded_coupons(&configuration, &id).into_iter();
+        Vec::from_iter(records.map(|CouponRecord { coupon, record_time_ms }| {
+            (coupon.date, record_time_ms, coupon.compute_amount(MILLION))
+        }))
+    };
+    let (listed, mut correction_record_count, mut refusal_count) = (create_market(), 0, 0);
+    for seed in 0..2_000 {
+        let (mut market, mut rng) = (listed.clone(), ChaCha8Rng::seed_from_u64(seed));
+        for ledger_time_ms in 1..=16 {
+            let (date, is_roll) = (market.settlement_date, rng.random_bool(0.4));
+            let update = if is_roll {
+                let settlement_date = add_days(date, rng.random_range(1..=28));
+                create_update(MarketChange::RollDate { previous_date: date, settlement_date })
+            } else {
+                create_conditional_update(create_correction(&market, |bond| {
+                    randomize_terms(bond, date, &mut rng)
+                }))
+            };
+            let next = market.apply_update(&CommittedUpdate { ledger_time_ms, update });
+            let error = next.history.void_updates.get(&market.get_update_count());
+            refusal_count += usize::from(matches!(error, Some(UpdateError::UnrecordedCoupon { .. })));
+
+            // The update appends one record for each later coupon that it detaches, and alters no other.
+            let (mut expected, records) = (list_records(&market), list_records(&next));
+            let last_date = expected.last().map_or(listed.settlement_date, |(date, ..)| *date);
+            let terms = next.instruments[0].get_bond_terms().unwrap();
+            let record_count = expected.len();
+            // A correction may also record a part of the open period that precedes the listing.
+            let is_before_listing = |(date, time_ms, _): &(Date, u64, _)| {
+                *date <= listed.settlement_date && *time_ms == ledger_time_ms
+            };
+            expected.extend(records.iter().copied().filter(is_before_listing));
+            let last_date = last_date.max(listed.settlement_date);
+            let dates = (1..).map(|day_count| add_days(last_date, day_count));
+            let max_date = add_days(next.settlement_date, 20);
+            let coupons =
+                dates.take_while(|date| *date <= max_date).filter_map(|date| terms.find_coupon(date));
+            expected.extend(
+                (coupons.filter(|coupon| coupon.is_detached(next.settlement_date)))
+                    .map(|coupon| (coupon.date, ledger_time_ms, coupon.compute_amount(MILLION))),
+            );
+            assert_eq!(records, expected, "seed {seed}, ledger_time_ms {ledger_time_ms}");
+            assert!(records.is_sorted_by(|earlier, later| earlier.0 < later.0), "seed {seed}");
+            correction_record_count += usize::from(!is_roll && records.len() > record_count);
+            market = next;
+        }
+    }
+    assert!(
+        correction_record_count > 100 && refusal_count > 100,
+        "{correction_record_count}, {refusal_count}"
     );
 }
 

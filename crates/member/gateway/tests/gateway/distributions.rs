@@ -10,7 +10,7 @@ use vireo_issuer::api::{
 };
 use vireo_market::{
     BondInstrument, CouponFrequency, Distribution, Instrument, InstrumentKind, MarketChange, MarketUpdate,
-    ROLL_OVERLAP_MS, RollSchedule,
+    ROLL_OVERLAP_MS, RollSchedule, UpdateError,
 };
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
@@ -581,12 +581,17 @@ fn challenge_a_false_claim_while_the_wallets_wait_for_a_withheld_update() {
     }
 }
 
-fn correct_bond(fixture: &mut Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) {
+fn create_correction(fixture: &Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) -> MarketChange {
     let previous = fixture.get_bond().clone();
     let mut bond = previous.get_bond_terms().unwrap().clone();
     edit_terms(&mut bond);
     let instrument = Instrument { kind: InstrumentKind::Bond(bond), ..previous.clone() };
-    change_market(fixture, MarketChange::CorrectInstrument { previous, instrument });
+    MarketChange::CorrectInstrument { previous, instrument }
+}
+
+fn correct_bond(fixture: &mut Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) {
+    let correction = create_correction(fixture, edit_terms);
+    change_market(fixture, correction);
 }
 
 fn roll_date(fixture: &mut Fixture, date: &str) {
@@ -960,21 +965,27 @@ fn list_a_corrected_coupon_that_no_announcement_covers_and_pay_it_once_after_its
     }
 }
 
+/// The first correction is refused, and the other two are those that its error advises.
 #[test]
-#[should_panic(expected = "the corrected coupon has no record")]
 fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
-    for issue_date in ["2027-01-25", "2026-10-01"] {
-        let mut fixture = create_fixture(1);
-        set_first_period(&mut fixture, "2027-01-25", "2027-02-08");
-        announce_dated_coupon(&mut fixture, "2027-02-08");
-        roll_date(&mut fixture, "2027-02-01");
+    let mut fixture = create_fixture(1);
+    set_first_period(&mut fixture, "2027-01-25", "2027-02-08");
+    announce_dated_coupon(&mut fixture, "2027-02-08");
+    roll_date(&mut fixture, "2027-02-01");
+    let (start_date, coupon_date) = ("2026-10-01".parse().unwrap(), "2027-02-01".parse().unwrap());
+    let correction = create_correction(&fixture, |bond| {
+        (bond.issue_date, bond.first_coupon_date) = (start_date, Some(coupon_date));
+        bond.maturity_date = "2034-02-01".parse().unwrap();
+    });
+    let update = MarketUpdate { salt: hash("test", &0u64), changes: vec![correction] };
+    let expected = UpdateError::UnrecordedCoupon { id: BOND_ID.parse().unwrap(), start_date, coupon_date };
+    assert_eq!(fixture.network.market.check_update(&update), Err(expected));
 
-        set_first_period(&mut fixture, issue_date, "2027-02-01");
+    set_first_period(&mut fixture, "2026-10-01", "2027-02-08");
+    set_first_period(&mut fixture, "2026-10-01", "2027-02-01");
 
-        let status_count = list_coupon_statuses(&mut fixture, "2027-02-01").len();
-        assert!(status_count == 1 || issue_date != "2027-01-25", "the control lists no coupon");
-        assert_eq!(status_count, 1, "the corrected coupon has no record");
-    }
+    check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * 123 + 92) / 184; 2]);
+    assert_eq!(list_coupon_statuses(&mut fixture, "2027-02-01"), [(true, 2, Some(0))]);
 }
 
 #[test]
