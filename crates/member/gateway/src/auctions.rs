@@ -21,9 +21,9 @@ use foldhash::HashMap;
 use vireo_crypto::{Digest, Secret};
 use vireo_market::messages::{MatchNotice, QuotedPrices, SealedNotice};
 use vireo_protocol::{
-    DecisionCertificate, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
+    DecisionCertificate, Memo, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
 };
-use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice};
+use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice, seal_quotes};
 use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader, find_tail_position};
 
 use crate::venues::DecisionNode;
@@ -197,16 +197,41 @@ fn find_start_position(directory: &Path, ledger_time_ms: u64) -> Result<Option<L
     Ok(None)
 }
 
+/// A notice in an entry of version 1: the order digest, the decision and the quotes in plaintext.
+type NoticeV1 = (Digest, ProvedDecision, Vec<QuotedPrices>);
+
+/// Returns `None` for an unknown version. The quotes of version 1 are sealed with their trade's key, or omitted without one.
+fn decode_entry(
+    bytes: &[u8],
+    keys_by_trade_digest: &HashMap<Digest, NoticeKey>,
+) -> Option<(Arc<DecisionCertificate>, Vec<SealedNotice>)> {
+    if let Ok((ARCHIVE_VERSION, certificate, notices)) = borsh::from_slice::<(u32, _, _)>(bytes) {
+        return Some((certificate, notices));
+    }
+    let Ok((1, certificate, notices)) = borsh::from_slice::<(u32, _, Vec<NoticeV1>)>(bytes) else {
+        return None;
+    };
+    let seal_notice = |(order_digest, decision, quotes): NoticeV1| {
+        let sealed_quotes = (keys_by_trade_digest.get(&decision.decision.trade_digest))
+            .map_or(Memo(Vec::new()), |key| {
+                seal_quotes(key, &decision.decision, &quotes, &[], &Secret::from_bytes([0; 32]))
+            });
+        SealedNotice { order_digest, decision, winner: None, sealed_quotes }
+    };
+    Some((certificate, notices.into_iter().map(seal_notice).collect()))
+}
+
 /// Visits at least the notices that were recorded from `min_ledger_time_ms` on. They are not verified.
+///
+/// Only those of the trades in `keys_by_trade_digest` are certain to include their quotes.
 pub(crate) fn scan_recent_notices(
     directory: &Path,
     min_ledger_time_ms: u64,
+    keys_by_trade_digest: &HashMap<Digest, NoticeKey>,
     mut visit_notice: impl FnMut(&Arc<DecisionCertificate>, SealedNotice),
 ) -> Result<(), LogError> {
     LogReader::default().scan_from(directory, find_start_position(directory, min_ledger_time_ms)?, |entry| {
-        if let Ok((ARCHIVE_VERSION, certificate, notices)) =
-            borsh::from_slice::<(u32, Arc<DecisionCertificate>, Vec<SealedNotice>)>(&entry.bytes)
-        {
+        if let Some((certificate, notices)) = decode_entry(&entry.bytes, keys_by_trade_digest) {
             notices.into_iter().for_each(|notice| visit_notice(&certificate, notice));
         }
         Ok(())
@@ -222,9 +247,6 @@ pub fn find_match_notices<'a>(
     open_notices(directory, &keys.collect())
 }
 
-/// A notice in an entry of version 1: the order digest, the decision and the quotes in plaintext.
-type NoticeV1 = (Digest, ProvedDecision, Vec<QuotedPrices>);
-
 fn open_notices(
     directory: &Path,
     keys_by_trade_digest: &HashMap<Digest, NoticeKey>,
@@ -232,36 +254,18 @@ fn open_notices(
     let mut found = Vec::new();
     let find_key = |proved: &ProvedDecision| keys_by_trade_digest.get(&proved.decision.trade_digest);
     LogReader::default().scan_directory(directory, |entry| {
-        if let Ok((ARCHIVE_VERSION, certificate, notices)) =
-            borsh::from_slice::<(u32, DecisionCertificate, Vec<SealedNotice>)>(&entry.bytes)
-        {
-            found.extend(
-                notices
-                    .iter()
-                    .filter_map(|notice| open_notice(notice, find_key(&notice.decision)?))
-                    .map(|notice| (certificate.clone(), notice)),
-            );
-        } else if let Ok((1, certificate, notices)) =
-            borsh::from_slice::<(u32, DecisionCertificate, Vec<NoticeV1>)>(&entry.bytes)
-        {
-            for (order_digest, decision, quotes) in
-                notices.into_iter().filter(|notice| find_key(&notice.1).is_some())
-            {
-                let notice = MatchNotice {
-                    order_digest,
-                    decision,
-                    quotes,
-                    currency_values: Vec::new(),
-                    padding_salt: Secret::from_bytes([0; 32]),
-                };
-                found.push((certificate.clone(), notice));
-            }
-        } else {
+        let Some((certificate, notices)) = decode_entry(&entry.bytes, keys_by_trade_digest) else {
             anyhow::bail!(
                 "{} has an entry that is not of version 1 or {ARCHIVE_VERSION}",
                 directory.display()
             );
-        }
+        };
+        found.extend(
+            notices
+                .iter()
+                .filter_map(|notice| open_notice(notice, find_key(&notice.decision)?))
+                .map(|notice| ((*certificate).clone(), notice)),
+        );
         Ok(())
     })?;
     Ok(found)
@@ -322,6 +326,27 @@ mod tests {
             open_notices(directory.path(), &HashMap::from_iter([(Digest::default(), key)])).unwrap(),
             []
         );
+    }
+
+    #[test]
+    fn scan_the_quotes_of_a_version_1_entry() {
+        let mut network = TestNetwork::default();
+        let auction = network.create_bond_auction("A1");
+        let quotes = auction.select_winner().unwrap().list_ranked_prices();
+        let decision = network.create_batch_draft(0, &[auction], Mode::Proven).1.remove(0).decision;
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = Log::open(directory.path()).unwrap().0;
+        let notices = vec![(Digest([1; 32]), &decision.proved, &quotes)];
+        log.append(&encode(&(1u32, &*decision.certificate, notices)), 0).unwrap();
+        log.sync().unwrap();
+        let key = NoticeKey::from_cash(&[]);
+        let keys = HashMap::from_iter([(decision.proved.decision.trade_digest, key.clone())]);
+
+        let mut found = Vec::new();
+        scan_recent_notices(directory.path(), 0, &keys, |_, notice| found.extend(open_notice(&notice, &key)))
+            .unwrap();
+
+        assert_eq!(Vec::from_iter(found.into_iter().map(|notice| notice.quotes)), [quotes]);
     }
 
     #[test]

@@ -165,14 +165,17 @@ impl OwnClaims {
         let unsearched_claims = std::mem::take(&mut self.unsearched_claims);
         let Some(&min_time_ms) = unsearched_claims.values().min() else { return };
         let Some(directory) = context.auctions.directory.clone() else { return };
-        let nullifiers: HashMap<_, _> = (unsearched_claims.into_keys())
-            .filter_map(|nullifier| Some((self.claims.get(&nullifier)?.lookup.trade_digest, nullifier)))
-            .collect();
+        let (nullifiers, keys): (HashMap<_, _>, HashMap<_, _>) = (unsearched_claims.into_keys())
+            .filter_map(|nullifier| {
+                let NoticeLookup { trade_digest, key } = self.claims.get(&nullifier)?.lookup.clone();
+                Some(((trade_digest, nullifier), (trade_digest, key)))
+            })
+            .unzip();
         let (configuration, mut rng) = (context.configuration.clone(), context.fork_rng());
         self.is_searching = true;
         context.effects.spawn_job(Priority::Urgent, move || {
             let mut candidates = Vec::new();
-            let result = scan_recent_notices(&directory, min_time_ms, |certificate, sealed| {
+            let result = scan_recent_notices(&directory, min_time_ms, &keys, |certificate, sealed| {
                 // The archive omits the sender, which only an unverified notice needs.
                 let notice = Notice { sender_index: 0, certificate: certificate.clone(), sealed };
                 candidates

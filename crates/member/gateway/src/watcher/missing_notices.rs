@@ -212,7 +212,7 @@ impl MissingNotices {
         let min_time_ms = min_settled_ms.saturating_sub(context.get_attempt_lifetime_ms());
         context.effects.spawn_job(Priority::Normal, move || {
             let mut archived_trades = Vec::new();
-            let result = scan_recent_notices(&directory, min_time_ms, |_, notice| {
+            let result = scan_recent_notices(&directory, min_time_ms, &Default::default(), |_, notice| {
                 archived_trades.extend(trade_digests.take(&notice.decision.decision.trade_digest));
             });
             if let Err(error) = result {
