@@ -32,7 +32,7 @@ Revoking after `no_trade` too would delay the next order whenever a program canc
 An expiry revokes released notes only in a halt, since an overload expires many refused orders, and their attempts end with them.
 
 **Cost.** The cancellation of an order that has timed out is now a payment, for whose block a next order on the same notes waits.
-A restart also revokes the notes of an order that has just failed as `quote_timeout`. A venue member keeps 40 bytes for each unexpired attempt without a trade.
+A restart also revokes the notes of a [client's](bug-restart-voided-a-dealers-quotes.md) order that has just failed as `quote_timeout`. A venue member keeps 40 bytes for each unexpired attempt without a trade.
 
 **Tests.** `live_attempts.rs` in `crates/member/gateway/tests/gateway`. `trade_no_attempt_of_a_cancelled_order_however_it_has_ended` ends attempts in seeded random ways, among deposits, new limits and restarts,
 and then starts every attempt that was ever sent, except those of the open case.

@@ -82,6 +82,11 @@ pub(crate) enum LogRecord {
     NoticesUnsynced(Vec<UnsyncedTrade>),
     /// It is repeated in each generation, if there are any.
     TagsAliased(Arc<TagAliases>),
+    /// These failed orders of dealers have live attempts, and have released their notes without a revocation. It is
+    /// repeated in each generation, if there are any.
+    InputsReleased(Vec<Nullifier>),
+    /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
+    FailedOrderCancelled(Nullifier),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -151,6 +156,10 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
         }
         if !context.failures.tag_aliases.is_empty() {
             context.log.append_urgent_change(LogRecord::TagsAliased(context.failures.tag_aliases.clone()));
+        }
+        let exempt_orders = orders.list_exempt_orders();
+        if !exempt_orders.is_empty() {
+            context.log.append_urgent_change(LogRecord::InputsReleased(exempt_orders));
         }
     }
 }
@@ -279,6 +288,8 @@ pub(crate) fn recover_state(
             }
             LogRecord::Answer(record) => context.answers.apply_record(record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
+            LogRecord::InputsReleased(nullifiers) => orders.restore_exemptions(nullifiers),
+            LogRecord::FailedOrderCancelled(nullifier) => orders.remove_exemption(&nullifier),
             LogRecord::FailureReplicated(failure) => {
                 orders.apply_final_failure(context, failure);
                 context.failures.confirm_failure();

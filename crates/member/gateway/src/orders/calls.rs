@@ -235,7 +235,7 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else {
             return get_closed_order(context, reads, caller, account, order_id);
         };
-        // A crash must not undo a failure that a reply has shown, since its cancellation has no record of its own.
+        // A crash must not undo a failure that a reply has shown, or the cancellation of a failed order.
         let is_synced = order.is_synced && order.stored.failure.is_none();
         report_status(context, caller, order.create_status(nullifier), is_synced)
     }

@@ -24,7 +24,9 @@ impl Orders {
     pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
         let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
         else {
-            if failure == Failure::Cancelled {
+            if failure == Failure::Cancelled && self.is_order_open(&nullifier) {
+                context.log.append_change(LogRecord::FailedOrderCancelled(nullifier));
+                self.remove_exemption(&nullifier);
                 self.schedule_revocation(context, nullifier, failure);
             }
             return;
@@ -76,8 +78,9 @@ impl Orders {
         self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
     }
 
-    /// Applies a [`LogRecord::Restored`]. An earlier attempt can still trade.
+    /// Applies a [`LogRecord::Restored`]. An earlier attempt can still trade, and the backup may lack a cancellation.
     pub fn refuse_open_orders(&mut self) {
+        self.restored_inputs.exempt_orders.clear();
         for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
             self.record_undated_failure(nullifier, Failure::Refused);
         }

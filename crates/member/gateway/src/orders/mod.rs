@@ -237,6 +237,7 @@ impl Orders {
         self.set_phase(context, *nullifier, Phase::Queued);
         let OpenOrder { account, stored, bounds, .. } = self.orders.remove(nullifier)?;
         self.order_shares.remove_item(account);
+        self.remove_exemption(nullifier);
         self.stop_times.remove(&(bounds.stop_ms, *nullifier));
         self.failed_orders.remove(&(stored.lifetime.lease_end_ms, *nullifier));
         Some((account, stored))

@@ -4,9 +4,11 @@
 //!
 //! An order also keeps the notes of an attempt that a venue has left unanswered, and its later attempts spend the same notes.
 //! The log does not show which attempts a venue has closed, so a restart treats all as live, and revokes those of failed orders.
+//! It exempts a dealer's uncancelled order that had released its notes, since quotes of the earlier process may spend them.
 
 use std::collections::{BTreeSet, HashSet};
 
+use vireo_market::MemberRole;
 use vireo_protocol::{Nullifier, list_input_assets};
 use vireo_wallet::{GroupId, Need};
 
@@ -22,6 +24,8 @@ pub(super) struct RestoredInputs {
     attempts: Vec<AttemptInputs>,
     /// The orders that hold such notes for their next attempt, or for a revocation.
     pub holders: HashSet<Nullifier>,
+    /// The orders of a [`LogRecord::InputsReleased`] that no cancellation has followed.
+    pub exempt_orders: BTreeSet<Nullifier>,
 }
 
 impl Orders {
@@ -39,8 +43,23 @@ impl Orders {
         self.restored_inputs.attempts.push(attempt);
     }
 
+    /// Applies a [`LogRecord::InputsReleased`].
+    pub fn restore_exemptions(&mut self, nullifiers: Vec<Nullifier>) {
+        let open_orders = nullifiers.into_iter().filter(|nullifier| self.orders.contains_key(nullifier));
+        self.restored_inputs.exempt_orders.extend(open_orders);
+    }
+
+    /// Applies a [`LogRecord::FailedOrderCancelled`].
+    pub fn remove_exemption(&mut self, nullifier: &Nullifier) {
+        self.restored_inputs.exempt_orders.remove(nullifier);
+    }
+
+    pub fn list_exempt_orders(&self) -> Vec<Nullifier> {
+        self.restored_inputs.exempt_orders.iter().copied().collect()
+    }
+
     pub fn list_attempt_inputs(&self) -> Vec<AttemptInputs> {
-        let RestoredInputs { attempts, holders } = &self.restored_inputs;
+        let RestoredInputs { attempts, holders, .. } = &self.restored_inputs;
         let live_attempts = self.orders.iter().flat_map(|(nullifier, order)| {
             order.history.live_attempts.list_inputs().map(|inputs| (*nullifier, inputs.to_vec()))
         });
@@ -69,7 +88,7 @@ impl Orders {
             }
             order.history.live_attempts.add_inputs(&inputs, expiry_ms);
             self.expiries.insert((expiry_ms, nullifier));
-            if !visited_orders.insert(nullifier) {
+            if self.restored_inputs.exempt_orders.contains(&nullifier) || !visited_orders.insert(nullifier) {
                 continue;
             }
             // The ledger may have yet to execute the split that creates the notes.
@@ -82,7 +101,7 @@ impl Orders {
                     .and_modify(|order| order.history.unanswered_expiry_ms = expiry_ms);
             }
         }
-        // The log does not show the cancellation of an order that had already failed.
+        // An older disk, or the log of an earlier release, can lack the cancellation of an order that had already failed.
         for nullifier in visited_orders {
             if self.orders[&nullifier].stored.failure.is_some() {
                 self.schedule_revocation(context, nullifier, Failure::Cancelled);
@@ -99,15 +118,20 @@ impl Orders {
         funds.allocator.restore_reservation(Holder::Order(nullifier), &Vec::from_iter(needs), &order.inputs)
     }
 
-    /// Ends the reservation of a failed order that is not revoked, and logs it if no attempt is live.
+    /// Ends the reservation of a failed order that is not revoked. Logs it if no attempt is live, or if the order is a dealer's.
     pub(super) fn release_inputs(&mut self, context: &mut Context, nullifier: Nullifier) {
         self.set_phase(context, nullifier, Phase::Failed);
         // Until the gateway has caught up, the order has no `inputs`, and those in the log remain.
         let order = self.orders.get_mut(&nullifier).expect("the order is open");
-        if order.history.live_attempts.list_inputs().next().is_none()
-            && !std::mem::take(&mut order.inputs).is_empty()
+        if order.history.live_attempts.list_inputs().next().is_none() {
+            if !std::mem::take(&mut order.inputs).is_empty() {
+                context.log.append_change(LogRecord::InputsGranted((nullifier, Vec::new())));
+            }
+        } else if (context.market.get_member_by_account(&order.stored.client))
+            .is_some_and(|member| member.role == MemberRole::Dealer)
+            && self.restored_inputs.exempt_orders.insert(nullifier)
         {
-            context.log.append_change(LogRecord::InputsGranted((nullifier, Vec::new())));
+            context.log.append_change(LogRecord::InputsReleased(vec![nullifier]));
         }
     }
 

@@ -157,7 +157,11 @@ const CHECKPOINT_PART: u8 = 1;
 const LAST_CHECKPOINT_PART: u8 = 2;
 
 fn has_log_entry(simulation: &Simulation, kind: u8) -> bool {
-    simulation.list_synced_entries(get_gateway(CLIENT)).any(|entry| entry[44] == kind)
+    has_member_log_entry(simulation, CLIENT, kind)
+}
+
+fn has_member_log_entry(simulation: &Simulation, member: &str, kind: u8) -> bool {
+    simulation.list_synced_entries(get_gateway(member)).any(|entry| entry[44] == kind)
 }
 
 fn create_unfunded_order(index: usize) -> NewOrder {
@@ -166,15 +170,22 @@ fn create_unfunded_order(index: usize) -> NewOrder {
     order
 }
 
-fn start_checkpoint(fixture: &mut Fixture) {
+fn start_checkpoint(fixture: &mut Fixture, member: &'static str) {
     // Each unfunded order logs two changes, so these force a checkpoint.
     const UNFUNDED_ORDER_COUNT: usize = 10_100;
-    (0..UNFUNDED_ORDER_COUNT).for_each(|index| _ = fixture.start_order(&create_unfunded_order(index)));
+    for mut order in (0..UNFUNDED_ORDER_COUNT).map(create_unfunded_order) {
+        order.dealers.retain(|dealer| dealer.as_str() != member);
+        fixture.start_call(member, Call::SubmitOrder { member: parse_member(member), order });
+    }
 }
 
 pub fn write_checkpoint(fixture: &mut Fixture) {
-    start_checkpoint(fixture);
-    fixture.run_until(|fixture| has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
+    write_member_checkpoint(fixture, CLIENT);
+}
+
+pub fn write_member_checkpoint(fixture: &mut Fixture, member: &'static str) {
+    start_checkpoint(fixture, member);
+    fixture.run_until(|fixture| has_member_log_entry(&fixture.simulation, member, LAST_CHECKPOINT_PART));
 }
 
 /// Returns once order "a" has a pending trade, and the client's gateway has synced part of its first checkpoint.
@@ -186,7 +197,7 @@ fn run_until_checkpoint_starts() -> Fixture {
     fixture.simulation.conditions.message_delay_ms = 1..=1;
     // Longer than a step of the fixture, which then observes each part.
     fixture.simulation.conditions.sync_delay_ms = 10..=10;
-    start_checkpoint(&mut fixture);
+    start_checkpoint(&mut fixture, CLIENT);
     fixture.run_until(|fixture| has_log_entry(&fixture.simulation, CHECKPOINT_PART));
     assert!(!has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART));
     fixture

@@ -9,10 +9,15 @@ use vireo_market::{
     Order, Unmatched,
     messages::{OrderRefusal, ToMember, ToVenue},
 };
-use vireo_protocol::wire::Envelope;
+use vireo_protocol::{Event, rpc::LedgerRequest, wire::Envelope};
 use vireo_prover::testing::BOND_ID;
 
-use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*, venue_lists::set_venues};
+use crate::{
+    deadlines::create_long_order,
+    faults::{write_checkpoint, write_member_checkpoint},
+    fixture::*,
+    venue_lists::set_venues,
+};
 
 /// An attempt, and the venue member to which it was sent.
 type KeptAttempt = (PublicKey, Arc<Order>);
@@ -152,8 +157,8 @@ fn trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_aucti
     }
 }
 
-/// Returns once the second dealer's own order `hedge` has timed out, and it has sent a quote for the client's order `a`.
-fn quote_after_own_timeout(is_rival_paused: bool) -> Fixture {
+/// Returns once the second dealer's own order `hedge` has timed out.
+fn time_out_dealer_order() -> Fixture {
     let (mut fixture, member) = (Fixture::new(6), parse_member(DEALERS[1]));
     fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION / 2; 20]);
@@ -162,6 +167,17 @@ fn quote_after_own_timeout(is_rival_paused: bool) -> Fixture {
     (order.lines[0].side, order.lines[0].quantity) = (vireo_protocol::Side::Sell, 9 * MILLION);
     fixture.start_call(DEALERS[1], Call::SubmitOrder { member, order });
     fixture.wait_for_state("hedge", |status| matches!(status.state, OrderState::Failed { .. }));
+    fixture
+}
+
+fn start_dealer_cancellation(fixture: &mut Fixture) -> u64 {
+    let call = Call::CancelOrder { member: parse_member(DEALERS[1]), order_id: "hedge".to_owned() };
+    fixture.start_call(DEALERS[1], call)
+}
+
+/// Like [`time_out_dealer_order`], and that dealer has then sent a quote for the client's order `a`.
+fn quote_after_own_timeout(is_rival_paused: bool) -> Fixture {
+    let mut fixture = time_out_dealer_order();
     if is_rival_paused {
         fixture.simulation.pause_node(get_gateway(DEALERS[0]));
     }
@@ -183,7 +199,6 @@ fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order() {
 }
 
 #[test]
-#[should_panic(expected = "the restart has voided a quote")]
 fn refuse_no_quote_of_a_dealer_that_restarts_after_its_own_order_has_timed_out() {
     let mut fixture = quote_after_own_timeout(true);
     fixture.run_for(50);
@@ -194,6 +209,80 @@ fn refuse_no_quote_of_a_dealer_that_restarts_after_its_own_order_has_timed_out()
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     assert_eq!(fixture.count_refusals(), 0, "the restart has voided a quote");
+}
+
+#[test]
+#[should_panic(expected = "the cancellation has voided a quote")]
+fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order_after_a_restart() {
+    let mut fixture = quote_after_own_timeout(true);
+    fixture.run_for(50);
+
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    start_dealer_cancellation(&mut fixture);
+    fixture.run_for(600);
+    fixture.simulation.resume_node(get_gateway(DEALERS[0]));
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(fixture.count_refusals(), 0, "the cancellation has voided a quote");
+}
+
+#[test]
+fn revoke_a_dealers_failed_order_after_a_restart_only_if_it_is_cancelled() {
+    #[derive(Debug, PartialEq)]
+    enum Step {
+        Cancel,
+        Checkpoint,
+        Restart,
+        CatchUp,
+    }
+    use Step::*;
+    for steps in [
+        &[Restart][..],
+        &[Checkpoint, Restart],
+        &[Restart, CatchUp, Checkpoint, Restart],
+        &[Cancel, Restart],
+        &[Cancel, Checkpoint, Restart],
+        &[Checkpoint, Cancel, Restart],
+        &[Restart, Cancel],
+        &[Restart, CatchUp, Cancel],
+        &[Restart, CatchUp, Cancel, Restart],
+    ] {
+        let (mut fixture, gateway) = (time_out_dealer_order(), get_gateway(DEALERS[1]));
+        let count_payments =
+            |fixture: &Fixture| fixture.count_events(|event| matches!(event, Event::PaymentApplied(_)));
+        fixture.run_for(100);
+        let payment_count = count_payments(&fixture);
+        // Only the last process reaches the ledger with a revocation.
+        let last_restart_index = steps.iter().rposition(|step| *step == Restart).unwrap();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            *sender != gateway || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+        });
+
+        for (index, step) in steps.iter().enumerate() {
+            match step {
+                Cancel => {
+                    let call_id = start_dealer_cancellation(&mut fixture);
+                    fixture.wait_for_reply(call_id).unwrap();
+                }
+                Checkpoint => {
+                    write_member_checkpoint(&mut fixture, DEALERS[1]);
+                    fixture.simulation.prune_log(gateway);
+                }
+                Restart => fixture.simulation.restart_node(gateway),
+                CatchUp => fixture.run_for(600),
+            }
+            if index == last_restart_index {
+                fixture.simulation.set_message_filter(|_, _| true);
+            }
+        }
+        fixture.run_for(1_500);
+
+        assert_eq!(
+            count_payments(&fixture) - payment_count,
+            usize::from(steps.contains(&Cancel)),
+            "{steps:?}"
+        );
+    }
 }
 
 /// Cancels "a" while "b" holds its note without a quote. Returns whether "a" trades if it is started after `delay_ms`.
