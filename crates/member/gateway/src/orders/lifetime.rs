@@ -83,7 +83,9 @@ impl Lifetime {
         is_held: bool,
     ) -> (Self, AttemptBounds) {
         let lifetime_ms = order.get_lifetime_ms(&context.market);
-        let age_ms = order.received_unix_ms.map_or(0, |received_ms| wall_time_ms.saturating_sub(received_ms));
+        // A front end dates an order by the later of the ledger's clock and the host's.
+        let unix_ms = wall_time_ms.max(context.get_unix_time_ms());
+        let age_ms = order.received_unix_ms.map_or(0, |received_ms| unix_ms.saturating_sub(received_ms));
         // A front end's log is one more disk that may hold a finally failed order.
         let lease_age_ms = if is_held { 0 } else { age_ms };
         let lease_ms = (order.get_lease_duration_ms(&context.market).saturating_sub(lease_age_ms))

@@ -390,3 +390,24 @@ fn keep_the_lifetime_of_an_open_order_if_a_reconnected_gateway_first_reads_an_ol
 fn keep_the_lifetime_of_an_order_that_is_accepted_directly_after_an_old_block() {
     check_deadline_after_disconnection(false);
 }
+
+#[test]
+fn count_the_wait_of_a_held_order_on_a_host_whose_clock_is_ahead() {
+    const LEAD_MS: u64 = 40_000;
+    for (lifetime_ms, expected_trade_count) in [(5_000, 0), (60_000, 1)] {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.host_clock.set(|now_ms| now_ms + LEAD_MS);
+        let restart_ms = fixture.simulation.get_time_ms();
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(1_000);
+        // A process counts `now_ms` from its start.
+        let received_unix_ms = Some(fixture.simulation.get_time_ms() - restart_ms + LEAD_MS);
+        let order = NewOrder { received_unix_ms, lifetime_ms: Some(lifetime_ms), ..create_long_order("a") };
+        fixture.run_for(6_000);
+
+        fixture.submit_order(&order).unwrap();
+
+        fixture.wait_for_state("a", OrderStatus::is_final);
+        assert_eq!(fixture.count_trades(), expected_trade_count, "lifetime_ms {lifetime_ms}");
+    }
+}
