@@ -174,7 +174,7 @@ fn is_stale(
         .map_or(context.time.monotonic_ms, |logon| logon.monotonic_ms);
     let uptime_ms = context.started_ms.map_or(0, |started_ms| sent_ms.saturating_sub(started_ms));
     Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
-        || (is_copy && sending_time.0 - first_time.0 > uptime_ms))
+        || (is_copy && message.get_max_timestamp(tag::SENDING_TIME)?.0 - first_time.0 > uptime_ms))
 }
 
 /// Sets `date` to the settlement date in `fields`, if they have one. Every date of an order must be the same.

@@ -194,6 +194,12 @@ impl<'a> Message<'a> {
         self.get_value(tag, UtcTimestamp::parse)
     }
 
+    /// Returns the latest time that the field can stand for, since an engine may truncate it to whole seconds.
+    pub fn get_max_timestamp(&self, tag: u32) -> Result<UtcTimestamp, FieldError> {
+        let max_truncation_ms = if self.get_text(tag)?.contains('.') { 0 } else { 999 };
+        Ok(UtcTimestamp(self.get_timestamp(tag)?.0 + max_truncation_ms))
+    }
+
     pub fn find_timestamp(&self, tag: u32) -> Result<Option<UtcTimestamp>, FieldError> {
         self.find_text(tag)?.map(|_| self.get_timestamp(tag)).transpose()
     }

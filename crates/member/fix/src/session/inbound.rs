@@ -23,7 +23,7 @@ impl Session {
             id,
             // An invalid SendingTime ends the session below.
             logon_times: LogonTimes {
-                sending_time: logon.get_timestamp(tag::SENDING_TIME).unwrap_or_default(),
+                sending_time: logon.get_max_timestamp(tag::SENDING_TIME).unwrap_or_default(),
                 monotonic_ms: now_ms,
             },
             heartbeat_ms: 0,

@@ -89,6 +89,36 @@ fn refuse_a_copy_from_before_the_start_that_is_read_seconds_after_it_was_sent() 
 }
 
 #[test]
+fn refuse_a_copy_from_before_the_start_whose_timestamps_have_whole_seconds() {
+    let mut fixture = Fixture::new();
+    let format_seconds =
+        |fixture: &Fixture| fixture.time.utc.to_string().split_once('.').unwrap().0.to_owned();
+    let send_copy = |fixture: &mut Fixture, client: &mut Peer, order_id: &str, first_time: &str| {
+        let fields = format!("{BOND_ORDER}|11={order_id}|97=Y|60={first_time}");
+        let text = (fixture.add_header(client, client.next_sequence, &fields))
+            .replace(&format!("52={}", fixture.time.utc), &format!("52={}", format_seconds(fixture)));
+        client.next_sequence += 1;
+        fixture.deliver_input(Input::Received(client.connection, create_frame(&text)));
+    };
+    fixture.advance_time(1_000 - fixture.time.utc.0 % 1_000);
+    let earlier_time = format_seconds(&fixture);
+    fixture.advance_time(500);
+    fixture.restart_process();
+    fixture.run_until_idle();
+    fixture.advance_time(1_400);
+    let mut client = fixture.start_session(CLIENT);
+
+    // Its age is 1.9 s, its timestamps differ by 1 s, and the uptime is 1.4 s.
+    send_copy(&mut fixture, &mut client, "A1", &earlier_time);
+    fixture.expect_messages(&client, &["150=8|103=8|11=A1"]);
+
+    fixture.advance_time(100);
+    let later_time = format_seconds(&fixture);
+    send_copy(&mut fixture, &mut client, "A2", &later_time);
+    fixture.expect_messages(&client, &["150=0|11=A2"]);
+}
+
+#[test]
 fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
