@@ -14,6 +14,13 @@ const SPREADSHEET_DIGITS: usize = 15;
 const NUMBER_AFFIXES: [char; 11] = ['+', '.', ',', '%', '(', ')', '$', '€', '£', '¥', ' '];
 const MONTH_NAMES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+/// The other abbreviations of months in German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
+/// Polish and Russian. They match only in this letter case, so that an id such as `OUT-1` stays valid.
+const LOCALIZED_MONTH_NAMES: &str = "Mrz Mär Mai Okt Dez janv févr mars avr mai juin juil août sept déc ene abr ago dic gen mag \
+    giu lug set ott fev out dez mrt mei okt maj des sty lut kwi cze lip sie wrz paź lis gru янв фев мар апр май июн июл авг сен \
+    окт ноя дек";
+/// What follows the year, the month and the day in a Chinese, Japanese or Korean date.
+const DATE_UNITS: [char; 6] = ['年', '月', '日', '년', '월', '일'];
 
 impl Table {
     /// Refuses an id in `column` that a spreadsheet has altered, or would alter in a way that leaves no evidence.
@@ -74,14 +81,18 @@ fn find_alteration(id: &str) -> Option<&'static str> {
     }
 }
 
-/// Matches what a spreadsheet writes for a cell that it has read as a date, such as `2-Jan` or `1/2/27`.
+/// Matches what a spreadsheet writes for a cell that it has read as a date, such as `2-Jan`, `01. Mrz` or `1/2/27`.
 fn is_date(id: &str) -> bool {
     let classify_part = |part: &str| match part.len() {
         1 | 2 if is_digits(part) => 'N',
         4 if is_digits(part) => 'Y',
         3 if MONTH_NAMES.iter().any(|name| name.eq_ignore_ascii_case(part)) => 'M',
+        _ if LOCALIZED_MONTH_NAMES.split(' ').any(|name| name == part) => 'M',
         _ => '?',
     };
+    if id.ends_with(DATE_UNITS) {
+        return id.split_terminator(DATE_UNITS).all(|part| is_digits(part.trim_start()));
+    }
     let pattern: String =
         id.split(['-', '/', '.', ' ']).filter(|part| !part.is_empty()).map(classify_part).collect();
     ["NM", "MN", "NNN", "NNY", "YNN", "NMN", "NMY"].contains(&pattern.as_str())

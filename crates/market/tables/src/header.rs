@@ -153,17 +153,31 @@ impl Header {
             let rows = Self::list_candidates(leading_text, delimiter, schema);
             let is_table = |pair: &&[Self]| pair[0].is_header(schema) && !pair[1].is_header(schema);
             if let Some([first_header, _]) = rows.windows(2).find(is_table) {
-                return Err(first_header.create_difference_error(source, self.start_offset, None));
+                let mut error = first_header.create_difference_error(source, self.start_offset, 0);
+                error.message += ", or delete the earlier table if it is only a summary";
+                return Err(error);
             }
         }
+        DELIMITERS.into_iter().try_for_each(|delimiter| self.check_headerless_rows(source, schema, delimiter))
+    }
+
+    /// Refuses a row above the header that looks like data under `delimiter`. Under another delimiter than the header's,
+    /// it must have a number, since a title's commas can give it the header's width.
+    fn check_headerless_rows(
+        &self,
+        source: &Source,
+        schema: &[Column],
+        delimiter: u8,
+    ) -> Result<(), InputError> {
         let required_count = schema.iter().filter(|column| column.is_required).count();
-        let mut records = Records::new(leading_text, 0, self.delimiter);
+        let mut records = Records::new(&source.text[..self.start_offset], 0, delimiter);
         while let Some((position, record)) = records.read_next() {
             let value_count = record.iter().filter(|cell| !cell.trim().is_empty()).count();
             let is_adjacent = || source.find_line(position.0) + 1 == source.find_line(self.start_offset);
             let is_full =
                 value_count >= MIN_DATA_ROW_VALUES || (value_count >= required_count.max(2) && is_adjacent());
             if is_full
+                && (delimiter == self.delimiter || self.has_number(record))
                 && (record.len() == self.names.len()
                     || (value_count >= MIN_DATA_ROW_VALUES && self.has_number(record)))
             {
@@ -196,17 +210,17 @@ impl Header {
         record: &StringRecord,
     ) -> Result<(), InputError> {
         match self.names.iter().zip(record).position(|(name, cell)| !is_same_name(name, cell)) {
-            Some(index) => Err(self.create_difference_error(source, offset, Some(index))),
+            Some(index) => Err(self.create_difference_error(source, offset, index)),
             None => Ok(()),
         }
     }
 
-    fn create_difference_error(&self, source: &Source, offset: usize, index: Option<usize>) -> InputError {
+    fn create_difference_error(&self, source: &Source, offset: usize, index: usize) -> InputError {
         let message = format!(
             "this header differs from the header on line {}; give all parts of the file the same columns and delimiter",
             source.find_line(self.start_offset)
         );
-        source.create_row_error(offset, index, message)
+        source.create_row_error(offset, Some(index), message)
     }
 }
 

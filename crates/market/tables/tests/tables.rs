@@ -72,9 +72,30 @@ fn refuse_concatenated_files_whose_headers_differ() {
 }
 
 #[test]
-#[should_panic(expected = "a data row is skipped as a title")]
 fn refuse_a_row_above_the_header_that_has_another_delimiter() {
     assert!(read_ids("A;1;99\nid,amount,price\nB,2,99\n", &[]).is_err(), "a data row is skipped as a title");
+    for text in ["A,1,99.5\nid;amount;price\nB;2;99,5\n", "A\t1\t99\turgent\n\nid,amount,price\nB,2,99\n"] {
+        let error = read_ids(text, &[]).expect_err(text);
+        assert_eq!((error.line, error.column), (Some(1), Some(1)), "{error}");
+        assert!(error.message.contains("above the header"), "{error}");
+    }
+    for title in ["Orders, Friday, 2027", "Orders, Friday, January 8, 2027", "Orders|desk A|Friday"] {
+        assert_eq!(read_ids(&format!("{title}\nid;amount;price\nB;2;99\n"), &[]).unwrap(), ["B"], "{title}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a data row is skipped as a title")]
+fn refuse_a_row_above_the_header_that_has_other_columns() {
+    assert!(read_ids("1,A\nid,amount,price\nB,2,99\n", &[]).is_err(), "a data row is skipped as a title");
+}
+
+#[test]
+fn refuse_a_summary_above_the_header_that_may_be_an_earlier_table() {
+    let error = read_ids("Amount,Price\n2,99\n\nid,amount,price\nB,2,99\n", &[]).unwrap_err();
+
+    assert_eq!((error.line, error.column), (Some(4), Some(1)), "{error}");
+    assert!(error.message.contains("header on line 1") && error.message.contains("summary"), "{error}");
 }
 
 #[test]
@@ -171,6 +192,25 @@ fn refuse_ids_that_a_spreadsheet_reads_as_times_formulas_or_formatted_numbers() 
     for id in ["ORD 09:30:15", "T09:30", "DESK:1", "A=1", "10.20.30.40", "12 34"] {
         assert_eq!(read_id(id).unwrap(), [id]);
     }
+}
+
+#[test]
+fn refuse_ids_that_a_localized_spreadsheet_has_rewritten_as_dates() {
+    let read_id = |id: &str| read_ids(&format!("id;amount\n{id};1\n"), &[]);
+    for id in
+        "01. Mrz|Okt 27|01-févr|janv.-27|02-ene|01/out|1-mei|03.фев|1月3日|2027年1月|01월 03일".split('|')
+    {
+        assert!(read_id(id).expect_err(id).message.contains("as a date"), "{id}");
+    }
+    for id in ["1-3", "OUT-1", "SET-27", "out-123", "1-buy", "注文-1", "注文1日"] {
+        assert_eq!(read_id(id).unwrap(), [id]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a rewritten id is accepted")]
+fn refuse_an_id_that_is_rewritten_as_a_date_in_an_unlisted_language() {
+    assert!(read_ids("id;amount\n1.maalis;1\n", &[]).is_err(), "a rewritten id is accepted");
 }
 
 #[test]
