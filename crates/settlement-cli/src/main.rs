@@ -130,7 +130,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Change(ChangeCommand::Sign(arguments)) => sign_change(&arguments)?,
         Command::Console(arguments) => run_console(&arguments)?,
         Command::Backup(command) => {
-            backup::run_command(command, |config, _| Err(create_role_error(config.role).into()))?
+            backup::run_command(command, |config, _, _| Err(create_role_error(config.role).into()))?
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -5,11 +5,19 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 use vireo_protocol::NetworkId;
 use vireo_runtime::{Log, LogCommand};
 
-use crate::storage::{LOG_DIRECTORY, LogRecord, LogWriter};
+use crate::{
+    codec::UtcTimestamp,
+    storage::{LOG_DIRECTORY, LogRecord, LogWriter},
+};
 
 /// Makes each open order in the log in `data_directory` stale, since it may have been cancelled after the backup.
 /// The acceptor then reports its outcome, and never starts it. The trades since the backup are reported as a replay.
-pub fn prepare_restored_log(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
+/// `backup_time_ms` is the Unix time at which the backup started.
+pub fn prepare_restored_log(
+    data_directory: &Path,
+    network_id: NetworkId,
+    backup_time_ms: u64,
+) -> anyhow::Result<()> {
     let (mut log, entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
     let (mut open_orders, mut cursors) = (BTreeMap::new(), BTreeMap::new());
     let mut writer =
@@ -31,6 +39,9 @@ pub fn prepare_restored_log(data_directory: &Path, network_id: NetworkId) -> any
         writer.append_change(&member, change);
         writer.flush_entry(Vec::new(), &mut commands);
     }
+    writer.backup_time.get_or_insert(UtcTimestamp(backup_time_ms));
+    writer.append_backup_time();
+    writer.flush_entry(Vec::new(), &mut commands);
     for command in commands {
         if let LogCommand::Append { entry, retention_key, .. } = command {
             log.append(&entry, retention_key)?;

@@ -11,7 +11,7 @@ use vireo_protocol::{NetworkId, Nullifier, wire::encode};
 use vireo_runtime::LogCommand;
 
 use crate::{
-    Action,
+    ACCEPTOR_COMP_ID, Action,
     codec::UtcTimestamp,
     member::{PendingTrade, Query, QueryId, StoredOrder, StoredOrderV1, TradeCursor},
     session::{SentMessage, SequenceNumbers},
@@ -41,6 +41,8 @@ pub(crate) enum LogRecord {
     /// The first outbound number since a start that no confirmation has followed.
     FirstUnverified(Option<u64>),
     Query(QueryId, Option<Arc<Query>>),
+    /// See [`LogWriter::backup_time`]. It belongs to no member, and is repeated in each generation.
+    BackupRestored(UtcTimestamp),
 }
 
 /// A record with the generation of its latest copy in the log.
@@ -76,6 +78,8 @@ pub(crate) struct LogWriter {
     generation_bytes: usize,
     /// The size of the current generation, without the records that it renews.
     written_bytes: usize,
+    /// The start of the earliest backup from which this log was restored. It may lack any later first Logon.
+    pub backup_time: Option<UtcTimestamp>,
 }
 
 impl LogWriter {
@@ -90,7 +94,7 @@ impl LogWriter {
             Some(entry) => EntryHeader { version: LOG_VERSION, ..split_entry(entry, network_id)?.0 },
             None => EntryHeader { version: LOG_VERSION, network_id, generation: 0, first_generation: 0 },
         };
-        let mut written_bytes = 0;
+        let (mut written_bytes, mut backup_time) = (0, None);
         for entry in entries {
             let (EntryHeader { generation, .. }, body) = split_entry(entry, network_id)?;
             if generation < header.first_generation {
@@ -99,10 +103,22 @@ impl LogWriter {
             // The decoder's own message is omitted, as it can quote the entry.
             let changes: Vec<(MemberId, LogRecord)> = (borsh::from_slice(body).ok())
                 .with_context(|| format!("a FIX log entry of {} bytes is malformed", entry.len()))?;
-            changes.into_iter().for_each(|(member, change)| restore_change(&member, change, generation));
+            for (member, change) in changes {
+                match change {
+                    LogRecord::BackupRestored(time) => backup_time = Some(time),
+                    change => restore_change(&member, change, generation),
+                }
+            }
             written_bytes += if generation == header.generation { entry.len() } else { 0 };
         }
-        Ok(Self { header, changes: Vec::new(), generation_bytes, written_bytes })
+        Ok(Self { header, changes: Vec::new(), generation_bytes, written_bytes, backup_time })
+    }
+
+    pub fn append_backup_time(&mut self) {
+        if let Some(time) = self.backup_time {
+            let acceptor_id = ACCEPTOR_COMP_ID.parse().expect("ACCEPTOR_COMP_ID is a valid member id");
+            self.append_change(&acceptor_id, LogRecord::BackupRestored(time));
+        }
     }
 
     pub fn append_change(&mut self, member: &MemberId, change: LogRecord) {
@@ -143,6 +159,7 @@ impl LogWriter {
 
     pub fn delete_generations(&mut self, first_generation: u64, commands: &mut Vec<LogCommand<Vec<Action>>>) {
         self.header.first_generation = first_generation;
+        self.append_backup_time();
         self.write_entry(None, commands);
         self.written_bytes = 0;
         commands.push(LogCommand::Prune { below_retention_key: first_generation });

@@ -101,6 +101,10 @@ impl StagedRestore {
         Ok(staged)
     }
 
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
     /// Returns the directory that will become the node's data, for checks and changes that depend on its role.
     pub fn get_directory(&self) -> &Path {
         &self.staging_directory

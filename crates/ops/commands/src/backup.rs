@@ -72,8 +72,9 @@ pub struct NodeArgument {
     config: PathBuf,
 }
 
-/// Makes the restored data in a directory safe to start from, for a role other than settlement.
-pub type PrepareData = fn(&NodeConfig, &Path) -> Result<()>;
+/// Makes the restored data in a directory safe to start from, for a role other than settlement. The last parameter is the
+/// backup's `started_at_ms`.
+pub type PrepareData = fn(&NodeConfig, &Path, u64) -> Result<()>;
 
 pub fn run_command(command: BackupCommand, prepare_data: PrepareData) -> Result<()> {
     raise_open_file_limit()?;
@@ -119,7 +120,7 @@ fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: Prep
             Store::open(staged.get_directory().join("ledger"), configuration)
                 .context("the backup's ledger does not recover")?;
         }
-        _ => prepare_data(config, staged.get_directory())?,
+        _ => prepare_data(config, staged.get_directory(), staged.get_manifest().started_at_ms)?,
     }
     Ok(staged.commit()?)
 }

@@ -78,6 +78,8 @@ impl MemberRecords {
             }
             LogRecord::Cursor(cursor) => self.trades.restore_cursor(cursor),
             LogRecord::FirstLogon(time) => self.trades.restore_first_logon(time),
+            // The log's writer restores it.
+            LogRecord::BackupRestored(_) => {}
             LogRecord::OrderV1(nullifier, order) => self.restore_change(
                 LogRecord::Order(nullifier, order.map(|order| Arc::new(order.into()))),
                 generation,

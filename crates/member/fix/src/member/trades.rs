@@ -84,8 +84,11 @@ impl Trades {
 
     pub fn record_logon(&mut self, context: &mut Context, member: &MemberId) {
         if !self.has_cursor() && self.start.is_none() {
-            self.restore_first_logon(context.time.utc);
-            context.log.append_change(member, LogRecord::FirstLogon(context.time.utc));
+            // A restored log lacks a session whose first Logon followed the backup.
+            let time = context.log.backup_time.unwrap_or(context.time.utc);
+            self.cursor.is_replaying |= context.log.backup_time.is_some();
+            self.restore_first_logon(time);
+            context.log.append_change(member, LogRecord::FirstLogon(time));
         }
     }
 

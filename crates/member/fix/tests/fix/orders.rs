@@ -307,7 +307,7 @@ fn submit_an_acknowledged_order_that_a_kill_kept_from_the_gateway() {
 }
 
 /// Restarts the acceptor on its log, as a restore leaves that.
-fn restore_backup(fixture: &mut Fixture) {
+fn restore_backup(fixture: &mut Fixture, backup_time_ms: u64) {
     let directory = tempfile::tempdir().unwrap();
     let open_log = || vireo_runtime::Log::open(directory.path().join("fix")).unwrap();
     let mut log = open_log().0;
@@ -316,7 +316,7 @@ fn restore_backup(fixture: &mut Fixture) {
     }
     log.sync().unwrap();
     drop(log);
-    vireo_fix::prepare_restored_log(directory.path(), fixture.config.network_id).unwrap();
+    vireo_fix::prepare_restored_log(directory.path(), fixture.config.network_id, backup_time_ms).unwrap();
     fixture.log = open_log().1.map(|entry| (0, entry)).collect();
     fixture.restart_process();
     fixture.run_until_idle();
@@ -332,7 +332,7 @@ fn mark_the_fills_since_a_backup_as_possible_resends() {
     fixture.expect_messages(&client, &["150=F|11=A1"]);
     fixture.log = backup;
 
-    restore_backup(&mut fixture);
+    restore_backup(&mut fixture, 0);
 
     client.next_sequence = 1;
     fixture.log_on(&mut client, "|141=Y");
@@ -343,18 +343,50 @@ fn mark_the_fills_since_a_backup_as_possible_resends() {
 }
 
 #[test]
-#[should_panic(expected = "the fill is not reported")]
 fn report_the_fills_of_a_session_whose_first_logon_followed_the_backup() {
+    let mut fixture = Fixture::with_generation_bytes(1);
+    let mut dealer = Peer { member: DEALER, connection: 0, next_sequence: 1 };
+    let mut client = fixture.start_session(CLIENT);
+    ["A0", "A1"].into_iter().for_each(|order_id| fixture.submit_order(&mut client, order_id));
+    fixture.gateway.start_trade("A0", "99");
+    fixture.advance_time(1_000);
+    let (backup, backup_time_ms) = (fixture.log.clone(), fixture.time.utc.0);
+    fixture.log_on(&mut dealer, "");
+    fixture.expect_messages(&dealer, &["35=A"]);
+    fixture.close_connection(dealer.connection);
+    fixture.advance_time(1_000);
+    fixture.gateway.set_wall_time(fixture.time.utc.0);
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.advance_time(1_000);
+    fixture.log = backup;
+
+    restore_backup(&mut fixture, backup_time_ms);
+    // Each Logon starts a generation, so these delete the one that the restore has written.
+    for _ in 0..10 {
+        client.next_sequence = 1;
+        fixture.log_on(&mut client, "|141=Y");
+        fixture.run_until_idle();
+        fixture.close_connection(client.connection);
+    }
+    fixture.restart_process();
+
+    dealer.next_sequence = 1;
+    fixture.log_on(&mut dealer, "|141=Y");
+    fixture.expect_messages(&dealer, &["35=A", "150=F|31=99.5|97=Y"]);
+}
+
+#[test]
+#[should_panic(expected = "the fill is not reported")]
+fn report_the_fills_of_a_session_after_the_loss_of_its_disk() {
     let mut fixture = Fixture::new();
-    let backup = fixture.log.clone();
     let mut client = fixture.start_session(CLIENT);
     fixture.submit_order(&mut client, "A1");
     fixture.close_connection(client.connection);
     fixture.gateway.start_trade("A1", "99.5");
     fixture.advance_time(1_000);
-    fixture.log = backup;
+    fixture.log = Default::default();
 
-    restore_backup(&mut fixture);
+    fixture.restart_process();
 
     client.next_sequence = 1;
     fixture.log_on(&mut client, "|141=Y");
@@ -370,7 +402,7 @@ fn start_no_order_from_the_log_of_a_backup() {
     let mut client = fixture.start_session(CLIENT);
     acknowledge_unsubmitted_order(&mut fixture, &mut client);
 
-    restore_backup(&mut fixture);
+    restore_backup(&mut fixture, 0);
 
     let status = fixture.gateway.get_status("A1");
     assert!(matches!(status.state, vireo_gateway::api::OrderState::Failed { .. }), "{status:?}");
