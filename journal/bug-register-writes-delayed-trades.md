@@ -32,3 +32,4 @@ An append-only log would have needed compaction, and treats damage as fatal, whe
 and the deltas and their confirmations are 1,792 more. A node needs a gateway's heartbeat exactly when that gateway has yet to see its request, so it cannot be limited to the nodes that the gateway has heard from.
 
 **Test.** `register::store_the_periodic_writes_of_all_gateways_in_one_file_of_bounded_size`, which counts 224 more files without the fix.
+The tests of torn writes passed without the checksum, since they damage only a header. `keep_the_previous_value_if_only_the_latest_ciphertext_is_damaged` covers it.

@@ -334,6 +334,32 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn keep_the_previous_value_if_only_the_latest_ciphertext_is_damaged() {
+        // The first size goes to the table, and the second to the register's own files.
+        for byte_count in [100, 8_000] {
+            let (directory, owner) = (tempfile::tempdir().unwrap(), PublicKey([1; 32]));
+            let open_store = || RegisterStore::open(directory.path().into(), HashSet::new()).unwrap();
+            let read_version = || open_store().state.lock().registers.get_version(&owner, 1);
+            for version in [1, 2] {
+                let value = RegisterValue { index: 1, version, ciphertext: vec![version as u8; byte_count] };
+                put_value(&open_store(), &[owner], value).await;
+            }
+            assert_eq!(read_version(), 2);
+
+            for entry in fs::read_dir(directory.path()).unwrap() {
+                let path = entry.unwrap().path();
+                let mut content = fs::read(&path).unwrap();
+                if let Some(offset) = content.windows(100).position(|bytes| bytes == [2; 100]) {
+                    content[offset + 50] = 0;
+                    fs::write(path, content).unwrap();
+                }
+            }
+
+            assert_eq!(read_version(), 1, "a damaged ciphertext of {byte_count} bytes was loaded");
+        }
+    }
+
     async fn start_endpoint() -> Endpoint {
         let signing_key = vireo_crypto::SigningKey::from_secret(&vireo_crypto::Secret::from_bytes([1; 32]));
         Endpoint::start(vireo_transport::EndpointConfig::new(signing_key)).await.unwrap().0
