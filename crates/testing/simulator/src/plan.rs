@@ -19,6 +19,8 @@ use crate::directory::{ISSUER, list_committee, list_nodes, list_single_nodes};
 
 /// Faults start, and most orders arrive, in this period after funding.
 pub(crate) const FAULT_PERIOD_MS: u64 = 6_000;
+/// Every message arrives within this time, unless it is lost.
+pub(crate) const MAX_MESSAGE_DELAY_MS: u64 = 60;
 /// The longest fault of a node outside the faulty set. It is well below the challenge and response windows.
 const MAX_SHORT_FAULT_MS: u64 = 2_500;
 /// The longest fault of a node in the faulty set, or of the whole settlement committee. It exceeds both windows.
@@ -263,7 +265,7 @@ impl Plan {
     fn add_network_faults(&mut self, rng: &mut ChaCha8Rng) {
         if rng.random_bool(0.7) {
             self.lossy_conditions = Conditions {
-                message_delay_ms: 1..=rng.random_range(3..60),
+                message_delay_ms: 1..=rng.random_range(3..MAX_MESSAGE_DELAY_MS),
                 job_delay_ms: 1..=rng.random_range(3..60),
                 sync_delay_ms: 1..=rng.random_range(3..100),
                 loss_probability: rng.random_range(0.0..0.15),

@@ -218,7 +218,7 @@ impl World {
             }
             self.consensus.handle_crash(index, kept_fraction.is_some());
         } else if let Some(fraction) = kept_fraction {
-            self.oracle.borrow_mut().nodes_with_lost_disks.insert(key);
+            self.oracle.borrow_mut().record_disk_loss(key);
             match self.old_disks.select_copy(&key, &mut self.rng).filter(|_| kind == FaultKind::Rollback) {
                 Some(copy) => {
                     self.recorder.increment_counter(Counter::RestoredDisks);

@@ -2,20 +2,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_crypto::Digest;
+use vireo_crypto::{Digest, PublicKey};
 use vireo_gateway::api::{OrderState, OrderStatus, QuoteState};
 use vireo_protocol::{Header, Nullifier};
 
 use super::Oracle;
 use crate::{
     Counter,
-    directory::{LYING_CLIENT, get_name},
+    directory::{LYING_CLIENT, get_member, get_name},
+    plan::MAX_MESSAGE_DELAY_MS,
     report::{CheckResult, require},
     workload::is_within_limits,
 };
 
 /// How far a gateway's estimate of ledger time may lead the latest block.
 const ESTIMATE_TOLERANCE_MS: u64 = 2_000;
+/// How long after a crash the application can still read a status of the crashed process.
+const MAX_STATUS_AGE_MS: u64 = 2 * MAX_MESSAGE_DELAY_MS;
+
+/// The deadline of an order, of which at least one status has shown it.
+#[derive(Default)]
+struct Deadline {
+    /// It is `None` from the loss of the gateway's disk, which can make the order new, until a later process shows it.
+    current_ms: Option<u64>,
+    /// The latest one that any status has shown.
+    max_shown_ms: u64,
+    /// The latest possible one, if the order has been open while `current_ms` is `None`.
+    estimated_ms: Option<u64>,
+}
 
 /// What the gateways have acknowledged to their members.
 #[derive(Default)]
@@ -24,9 +38,9 @@ pub struct Exposure {
     /// The members whose kill switches are on, each with whether a quorum of settlement nodes is known to have it.
     pub stopped_members: BTreeMap<String, bool>,
     /// By order id.
-    deadlines_ms: BTreeMap<String, u64>,
-    /// The latest possible deadline of each order that is open again after a disk loss, until it shows a new one.
-    estimated_deadlines_ms: BTreeMap<String, u64>,
+    deadlines: BTreeMap<String, Deadline>,
+    /// When each node last lost its disk.
+    disk_loss_times_ms: BTreeMap<PublicKey, u64>,
     /// The quotes that cannot trade, by order digest and dealer.
     ended_quotes: BTreeMap<(Digest, String), QuoteState>,
 }
@@ -61,40 +75,54 @@ impl Oracle {
         let order_id = &status.order_id;
         let planned = &self.workload.orders[order_id];
         let max_start_ms = self.get_header().ledger_time_ms + ESTIMATE_TOLERANCE_MS;
-        // An order that a lost disk has made new again can trade before its new deadline is shown.
-        let is_restarted = status.state == OrderState::Open
-            && self.has_lost_disk(planned.client)
-            && self.exposure.deadlines_ms.contains_key(order_id);
-        let max_deadline_ms =
-            planned.order.lifetime_ms.filter(|_| is_restarted).map(|lifetime_ms| max_start_ms + lifetime_ms);
+        let max_deadline_ms = planned.order.lifetime_ms.map(|lifetime_ms| max_start_ms + lifetime_ms);
         let Some(deadline_ms) = status.deadline_ledger_ms else {
-            self.exposure
-                .estimated_deadlines_ms
-                .extend(max_deadline_ms.map(|deadline_ms| (order_id.clone(), deadline_ms)));
+            // An order that a lost disk has made new again can trade before its new deadline is shown.
+            if let Some(deadline) = self.exposure.deadlines.get_mut(order_id)
+                && deadline.current_ms.is_none()
+                && status.state == OrderState::Open
+            {
+                deadline.estimated_ms = max_deadline_ms;
+            }
             return Ok(());
         };
         require!(
             P12,
-            planned.order.lifetime_ms.is_none_or(|lifetime_ms| deadline_ms <= max_start_ms + lifetime_ms),
+            max_deadline_ms.is_none_or(|max_deadline_ms| deadline_ms <= max_deadline_ms),
             "deadline_ledger_ms {deadline_ms} of {order_id} exceeds its lifetime_ms"
         );
-        let has_lost_disk = self.has_lost_disk(planned.client);
-        let known_ms = self.exposure.deadlines_ms.entry(order_id.clone()).or_insert(deadline_ms);
-        require!(P12, *known_ms == deadline_ms || has_lost_disk, "the deadline of {order_id} has moved");
-        if deadline_ms > *known_ms {
-            self.exposure.estimated_deadlines_ms.remove(order_id);
+        let deadline = self.exposure.deadlines.entry(order_id.clone()).or_default();
+        let may_predate_loss = (self.exposure.disk_loss_times_ms.get(&get_member(planned.client).gateway))
+            .is_some_and(|loss_ms| self.recorder.get_time_ms() < loss_ms + MAX_STATUS_AGE_MS);
+        if !may_predate_loss {
+            let current_ms = *deadline.current_ms.get_or_insert(deadline_ms);
+            require!(P12, current_ms == deadline_ms, "the deadline of {order_id} has moved");
         }
-        *known_ms = deadline_ms.max(*known_ms);
+        if !may_predate_loss || deadline_ms > deadline.max_shown_ms {
+            deadline.estimated_ms = None;
+        }
+        deadline.max_shown_ms = deadline.max_shown_ms.max(deadline_ms);
         Ok(())
+    }
+
+    /// Records that `node` was wiped or rolled back, so that each of its orders can get one new deadline.
+    pub fn record_disk_loss(&mut self, node: PublicKey) {
+        self.nodes_with_lost_disks.insert(node);
+        self.exposure.disk_loss_times_ms.insert(node, self.recorder.get_time_ms());
+        for (order_id, deadline) in &mut self.exposure.deadlines {
+            if get_member(self.workload.orders[order_id].client).gateway == node {
+                deadline.current_ms = None;
+            }
+        }
     }
 
     /// Checks a trade that the ledger accepted at `ledger_time_ms`, once its client knows that it is final.
     pub(super) fn check_trade_time(&self, order_id: &str, ledger_time_ms: u64) -> CheckResult {
-        let deadline_ms =
-            self.exposure.deadlines_ms.get(order_id).max(self.exposure.estimated_deadlines_ms.get(order_id));
+        let deadline_ms = (self.exposure.deadlines.get(order_id))
+            .map(|deadline| deadline.max_shown_ms.max(deadline.estimated_ms.unwrap_or(0)));
         require!(
             P12,
-            deadline_ms.is_none_or(|deadline_ms| ledger_time_ms < *deadline_ms),
+            deadline_ms.is_none_or(|deadline_ms| ledger_time_ms < deadline_ms),
             "{order_id} traded at ledger_time_ms {ledger_time_ms}, after its deadline {deadline_ms:?}"
         );
         Ok(())
@@ -137,5 +165,113 @@ impl Oracle {
             header.height
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::{Plan, directory::DEALERS, report::Recorder, workload::Workload};
+
+    const ORDER_ID: &str = "order-0-0";
+    const LIFETIME_MS: u64 = 3_000;
+    const FIRST_DEADLINE_MS: u64 = 1_000;
+    /// The oracle has no block, so its ledger time is zero.
+    const MAX_DEADLINE_MS: u64 = ESTIMATE_TOLERANCE_MS + LIFETIME_MS;
+
+    fn create_oracle() -> Oracle {
+        let mut workload = Workload::generate(0, &Plan::default());
+        workload.orders.get_mut(ORDER_ID).unwrap().order.lifetime_ms = Some(LIFETIME_MS);
+        Oracle::new(Rc::default(), Rc::new(workload), Recorder::default())
+    }
+
+    fn get_gateway(oracle: &Oracle) -> PublicKey {
+        get_member(oracle.workload.orders[ORDER_ID].client).gateway
+    }
+
+    fn show_open_order(oracle: &mut Oracle, deadline_ledger_ms: Option<u64>) -> CheckResult {
+        oracle.check_deadline(&OrderStatus {
+            order_id: ORDER_ID.to_owned(),
+            nullifier: borsh::from_slice(&[0; 32]).unwrap(),
+            state: OrderState::Open,
+            deadline_ledger_ms,
+            failure_tag: None,
+        })
+    }
+
+    /// Returns an oracle whose order has shown [`FIRST_DEADLINE_MS`], and has then lost its disk.
+    fn create_oracle_after_disk_loss() -> Oracle {
+        let mut oracle = create_oracle();
+        show_open_order(&mut oracle, Some(FIRST_DEADLINE_MS)).unwrap();
+        oracle.record_disk_loss(get_gateway(&oracle));
+        oracle.recorder.set_time_ms(MAX_STATUS_AGE_MS);
+        oracle
+    }
+
+    #[track_caller]
+    fn check_trades_end_at(oracle: &Oracle, deadline_ms: u64) {
+        assert_eq!(oracle.check_trade_time(ORDER_ID, deadline_ms - 1), Ok(()));
+        assert!(oracle.check_trade_time(ORDER_ID, deadline_ms).is_err(), "a trade at {deadline_ms} passes");
+    }
+
+    #[track_caller]
+    fn check_deadline_is_fixed(oracle: &mut Oracle, deadline_ms: u64) {
+        show_open_order(oracle, None).unwrap();
+        check_trades_end_at(oracle, deadline_ms);
+        assert!(show_open_order(oracle, Some(deadline_ms + 1)).is_err(), "a moved deadline passes");
+    }
+
+    #[test]
+    fn allow_one_lifetime_to_an_order_that_is_open_again_after_a_disk_loss() {
+        let mut oracle = create_oracle_after_disk_loss();
+        check_trades_end_at(&oracle, FIRST_DEADLINE_MS);
+
+        show_open_order(&mut oracle, None).unwrap();
+
+        check_trades_end_at(&oracle, MAX_DEADLINE_MS);
+        assert!(show_open_order(&mut oracle, Some(MAX_DEADLINE_MS + 1)).is_err());
+    }
+
+    #[test]
+    fn enforce_the_first_deadline_that_is_shown_after_a_disk_loss() {
+        // An older disk that has the order shows its first deadline again.
+        for deadline_ms in [FIRST_DEADLINE_MS + 500, FIRST_DEADLINE_MS] {
+            let mut oracle = create_oracle_after_disk_loss();
+            show_open_order(&mut oracle, None).unwrap();
+
+            show_open_order(&mut oracle, Some(deadline_ms)).unwrap();
+
+            check_trades_end_at(&oracle, deadline_ms);
+            check_deadline_is_fixed(&mut oracle, deadline_ms);
+        }
+    }
+
+    #[test]
+    fn allow_a_new_deadline_after_a_delayed_status_of_the_crashed_process() {
+        let mut oracle = create_oracle();
+        oracle.record_disk_loss(get_gateway(&oracle));
+        oracle.recorder.set_time_ms(MAX_STATUS_AGE_MS - 1);
+        show_open_order(&mut oracle, Some(FIRST_DEADLINE_MS)).unwrap();
+        oracle.recorder.set_time_ms(MAX_STATUS_AGE_MS);
+
+        show_open_order(&mut oracle, Some(FIRST_DEADLINE_MS + 500)).unwrap();
+
+        check_deadline_is_fixed(&mut oracle, FIRST_DEADLINE_MS + 500);
+    }
+
+    #[test]
+    fn enforce_a_deadline_despite_an_earlier_disk_loss_or_that_of_another_gateway() {
+        let mut oracle = create_oracle();
+        let gateway = get_gateway(&oracle);
+        let mut gateways = DEALERS.into_iter().map(|dealer| get_member(dealer).gateway);
+        oracle.record_disk_loss(gateway);
+        oracle.recorder.set_time_ms(MAX_STATUS_AGE_MS);
+        show_open_order(&mut oracle, Some(FIRST_DEADLINE_MS)).unwrap();
+
+        oracle.record_disk_loss(gateways.find(|other| *other != gateway).unwrap());
+
+        check_deadline_is_fixed(&mut oracle, FIRST_DEADLINE_MS);
     }
 }

@@ -62,7 +62,7 @@ pub struct Oracle {
     pub applied_operations: BTreeMap<String, Operation>,
     pub exposure: Exposure,
     /// The nodes that have been wiped or rolled back so far.
-    pub nodes_with_lost_disks: BTreeSet<PublicKey>,
+    nodes_with_lost_disks: BTreeSet<PublicKey>,
     /// The trades that a corrupt quorum or venue has made up.
     pub forged_trades: BTreeSet<Digest>,
     /// The trades of every certified batch that a decision node has sent, whether or not it arrived.
