@@ -8,4 +8,4 @@
 - **Rejected:** signing the order's own deadline would show its lifetime to dealers and settlement nodes, and would not bound a cancelled order of an hour.
 - **Cost:** 12 more bytes in an order without a bond. An attempt whose blocks fall over 3 s behind wall time is refused, and repeated.
 - **Not fixed:** rules 1 have no such bound, and a stored network's rules cannot change without `adopt-rules`. A trade can still come first within the bound, as without a halt.
-- **Test:** `gateway::trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it`.
+- **Test:** `gateway::trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it`. `trade_no_attempt_after_a_long_halt_under_rules_1` is expected to fail.

@@ -1,6 +1,6 @@
 # A former publisher's discarded prices verified again
 
-**Found by** a developer, by reading the code. The return of the prices was not reproduced on a network.
+**Found by** a model developer, by reading the code. The return of the prices was not reproduced on a network.
 
 **Cause.** A publication's signature covers the market and a time, but not the appointment. After a key's second appointment, nodes would accept a publication from its first, as from a node that lags.
 

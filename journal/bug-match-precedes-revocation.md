@@ -15,4 +15,6 @@ A leader could defer a batch while it holds a payment of the same notes. A membe
 **What is bounded.** A revocation in the same block wins, [it is repeated](bug-revocation-sent-once.md) until a quorum has it, and under rules 2 an attempt
 [ends on wall time](bug-attempt-outlived-its-order-in-a-halt.md).
 
+**Cost.** None, since nothing changed.
+
 **Test.** `trade_no_cancelled_order_whose_match_reaches_a_halted_ledger_before_its_revocation` is expected to fail.

@@ -1,6 +1,6 @@
 # A price publication removed a market update from the directory
 
-**Found by** a developer, by reading the code.
+**Found by** a model developer, by reading the code.
 
 **Symptom.** `market publish-prices` overlapped `change submit` in one directory, and `market-updates.json` then lacked the change's update. The nodes kept it.
 

@@ -13,3 +13,5 @@
 | It answered after the quote timeout | 11 |
 
 A client [gets the quotes that it could have traded on](../docs/auctions.md#what-a-client-is-told), so every list was true. Runs with faults were not compared.
+
+**Cost.** None, since nothing changed. There is no new test.

@@ -7,4 +7,6 @@ killed three processes for lack of memory at about that time. Whether they were 
 
 **A gateway that was not ready** 60 s after a start on an empty disk, on `11e8acc`. Only the first line of its log was kept. Nine reruns passed. Another network may have taken one of its ports while it was down.
 
+**Cause.** Unknown for both.
+
 **Cost.** None, since nothing changed. Neither has a test.

@@ -13,5 +13,7 @@ Under rules 1, leaders once held their timestamps back until a window's certific
 (`claim-windows.md`), so it was not restored. Within the tolerance for correct clocks, a voter cannot tell a leader's lie or small step from an honest timestamp, so some loss remains in any design
 that reads clocks. The ceremony's least window of 15 s leaves room for it.
 
+**Cost.** None, since nothing changed.
+
 **Tests.** `gain_at_most_one_time_step_across_a_forward_step_with_five_lying_leaders` has the original bound.
 It and `give_a_whole_window_to_a_block_whose_certificate_a_stall_delayed_under_rules_1` are expected to fail.

@@ -1,6 +1,6 @@
 # Worse quotes won on a machine that was short of CPU
 
-**Found by** the maintainers' replays on the `full` profile, without a fault. The build was `f02892b`.
+**Found by** a model developer's replays on the `full` profile, without a fault. The build was `f02892b`.
 
 | Load | Orders | CPU a trade | Wrong winners | Missing trades |
 | --- | --- | --- | --- | --- |
