@@ -108,7 +108,9 @@ impl LateGateways {
         }
         let steps = self.charged_steps.entry(pair).or_default();
         steps.retain(|step| (step + 1) * EXTENSION_STEP_MS + MAX_EXTENSION_MS >= now_ms);
-        let late_steps = timeout_ms / EXTENSION_STEP_MS + 1..now_ms / EXTENSION_STEP_MS;
+        // A member that has been paused reads answers that are late by more steps than `steps` retains.
+        let start_ms = timeout_ms.max(now_ms.saturating_sub(MAX_EXTENSION_MS));
+        let late_steps = start_ms / EXTENSION_STEP_MS + 1..now_ms / EXTENSION_STEP_MS;
         let step_count = late_steps.filter(|step| steps.insert(*step)).count() as u64;
         self.answer_budgets.spend_tokens(now_ms, pair, EXTENSION_BUDGET, step_count * EXTENSION_STEP_MS);
     }
@@ -203,6 +205,15 @@ mod tests {
         assert!(gateways.grant_extension(MAX_SILENCE_MS, create_pair(2), DEALER, 0));
         gateways.record_response(&pair.dealer_gateway);
         assert!(gateways.grant_extension(MAX_SILENCE_MS, pair, DEALER, 0));
+    }
+
+    #[test]
+    fn charge_the_answers_that_a_paused_member_reads_together_once() {
+        let (mut gateways, pair) = (LateGateways::default(), create_pair(1));
+
+        (0..100).for_each(|_| gateways.charge_answer(10_000, pair, 1_000));
+
+        assert!(gateways.grant_extension(10_000, pair, DEALER, EXTENSION_STEP_MS));
     }
 
     #[test]
