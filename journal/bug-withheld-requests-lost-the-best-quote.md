@@ -10,13 +10,13 @@
 2. It signed a timeout for each, which completes the auction, so a rival won. A halt delays the gateway's catch-up, and so the withholding, beyond its restart (seeds 51280 and 53070).
 
 **Fix.** A request states by how much its expiry is reduced, under the client's signature. The gateway compares and logs the expiry of a full attempt, and counts at most 6 s of reduction.
-The new fields take the upper half of `market_sequence`, which was always 0, so stored requests keep their bytes and digests.
+The new field takes the upper half of `market_sequence`, which was always 0, so stored requests keep their bytes and digests.
 
 A withheld request gets no response. The venue then treats the gateway as running but late, and the client's gateway repeats the auction. The gateway keeps no answer
 for the request, so it shows a copy that arrives after its recovery.
 
 **A regression.** An independent model tester found that the venue also waited for that response if the order had no time for a repeat. A rival's quote of 3 s expired meanwhile, and so did 19 of 20 orders
-of 6 to 10 s. The request now states that its deadline is near, and then gets the timeout at once. That shows dealers whether an order has under two quote timeouts plus 13 s left. The tests start with `trade_a_short_lived`.
+of 6 to 10 s. Such an order now gets [the timeout at once](bug-request-showed-a-near-deadline.md). The tests start with `trade_a_short_lived`.
 
 **Rejected.** The venue knows when an attempt was signed, but a lying member could then get a declined request shown again. Showing the request under a new id needs no withholding,
 but a quote from before the restart could then trade under the wrong id.

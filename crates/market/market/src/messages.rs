@@ -71,6 +71,10 @@ pub enum ToVenue {
     Revoking { order_digest: Digest },
     /// To all seven members, from the client's gateway, before the attempt itself.
     Repeating { order_digest: Digest, cause: RepeatCause },
+    /// By order digest, the timeouts of a dealer's gateway that cannot show these requests after a disk loss.
+    ///
+    /// A member uses one only under [`RepeatCause::ImminentDeadline`], so that any other auction is repeated.
+    Withheld(Vec<(Digest, Response)>),
 }
 
 /// From a gateway that hosts a dealer, to every decision node. No queue of requests delays it, so it tells a gateway
@@ -100,6 +104,8 @@ pub enum RepeatCause {
     /// The winning quote of `dealer` has expired, so this one is too short for an extension. It is refused as busy if it
     /// lacks the response of another dealer.
     RecentExpiry { dealer: PublicKey },
+    /// Like [`Self::NearDeadline`], with so little time that the auction does not wait for a [`ToVenue::Withheld`] request.
+    ImminentDeadline,
 }
 
 impl Message for ToVenue {

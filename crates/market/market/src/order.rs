@@ -33,11 +33,9 @@ pub struct RequestTerms {
     /// The [`crate::Market::get_sequence`] of the client's gateway. It only tells a retry from a refusal.
     pub market_sequence: u32,
     /// How much earlier the attempt expires than one with the full lifetime. With its expiry, it shows when it was signed.
-    pub expiry_reduction_ms: u16,
-    /// Whether the order lacks the time to repeat an auction for a late dealer.
-    pub is_deadline_near: bool,
-    /// Always 0. With the two previous fields it is the upper half of earlier releases' 64-bit `market_sequence`.
-    pub reserved: u8,
+    ///
+    /// Stored requests of earlier releases have 0 here, as the upper half of a 64-bit `market_sequence`.
+    pub expiry_reduction_ms: u32,
     /// Fresh for each attempt. It determines the blindings of the quantities and the accrued interest.
     pub request_secret: Secret,
     /// The digest of the [`AuctionTerms`], which dealers do not see.

@@ -58,9 +58,7 @@ pub struct UnsignedOrder<'a> {
     pub input_binding: InputBinding,
     pub date_bound: Option<DateBound>,
     /// See [`RequestTerms::expiry_reduction_ms`].
-    pub expiry_reduction_ms: u16,
-    /// See [`RequestTerms::is_deadline_near`].
-    pub is_deadline_near: bool,
+    pub expiry_reduction_ms: u32,
 }
 
 /// An order whose `body` lacks its lines.
@@ -111,15 +109,7 @@ pub fn create_order_with_salt(
     (input_binding, date_bound): (InputBinding, Option<DateBound>),
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
-    let order = UnsignedOrder {
-        keys,
-        draft,
-        memo_salt,
-        input_binding,
-        date_bound,
-        expiry_reduction_ms: 0,
-        is_deadline_near: false,
-    };
+    let order = UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms: 0 };
     Ok(create_orders(network_id, market, vec![order], rng)?.remove(0))
 }
 
@@ -150,15 +140,9 @@ pub fn create_orders(
 
 fn create_terms<'a>(
     market: &Market,
-    UnsignedOrder {
-        keys,
-        draft,
-        memo_salt,
-        input_binding,
-        date_bound,
-        expiry_reduction_ms,
-        is_deadline_near,
-    }: UnsignedOrder<'a>,
+    UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms }: UnsignedOrder<
+        'a,
+    >,
     rng: &mut impl CryptoRng,
 ) -> Result<UncommittedOrder<'a>, DraftError> {
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
@@ -192,8 +176,6 @@ fn create_terms<'a>(
         settlement_date: market.settlement_date,
         market_sequence: market.get_sequence().try_into().expect("a market has under 2^32 updates"),
         expiry_reduction_ms,
-        is_deadline_near,
-        reserved: 0,
         request_secret: Secret::generate(rng),
         auction_digest: auction_terms.compute_digest(),
     };

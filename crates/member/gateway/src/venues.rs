@@ -67,6 +67,8 @@ pub(crate) struct Venues {
     rotation: VenueRotation,
     /// The hosted dealers' responses, with their order digests.
     responses: RoundQueues<(Digest, Response)>,
+    /// The content of [`ToVenue::Withheld`].
+    withheld_timeouts: RoundQueues<(Digest, Response)>,
     /// From a match to its trade on the ledger.
     pub ledger_latency: LatencyEstimator,
     /// The median of the venues' lowest round trips. Neither load nor a minority of venues can raise it.
@@ -84,6 +86,7 @@ impl Venues {
             active_venues: Vec::new(),
             rotation: VenueRotation::new(first_index),
             responses: RoundQueues::default(),
+            withheld_timeouts: RoundQueues::default(),
             ledger_latency: LatencyEstimator::default(),
             round_trip_ms: 0,
             acknowledgement_latency: LatencyEstimator::default(),
@@ -235,6 +238,10 @@ impl Venues {
         self.responses.push(node, (order_digest, response));
     }
 
+    pub fn queue_withheld_timeout(&mut self, node: PublicKey, order_digest: Digest, timeout: Response) {
+        self.withheld_timeouts.push(node, (order_digest, timeout));
+    }
+
     /// Makes the queued responses leave with the current burst of inputs.
     pub fn flush_responses(&mut self) {
         self.responses.end_rounds();
@@ -248,6 +255,7 @@ impl Venues {
         outbox: &mut Outbox,
     ) {
         self.responses.send_due_rounds(now_ms, outbox, ToVenue::Responses);
+        self.withheld_timeouts.send_due_rounds(now_ms, outbox, ToVenue::Withheld);
         for (state, venue) in self.venues.iter_mut().zip(&configuration.venues) {
             state.link.advance(now_ms, &venue.decision_nodes, quote_timeout_ms, outbox);
         }
@@ -255,6 +263,7 @@ impl Venues {
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let deadlines_ms = self.venues.iter().filter_map(|venue| venue.link.get_next_deadline_ms());
-        deadlines_ms.chain(self.responses.get_next_deadline_ms()).min()
+        let queues = [&self.responses, &self.withheld_timeouts];
+        deadlines_ms.chain(queues.into_iter().filter_map(RoundQueues::get_next_deadline_ms)).min()
     }
 }

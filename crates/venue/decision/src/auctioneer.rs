@@ -205,6 +205,22 @@ impl Auctioneer {
         }
     }
 
+    /// Takes those of `timeouts` as responses whose orders cannot be repeated. A wait would only let rivals' quotes expire.
+    pub fn handle_withheld_timeouts(
+        &mut self,
+        context: &mut Context,
+        gateway: PublicKey,
+        mut timeouts: Vec<(Digest, Response)>,
+    ) {
+        timeouts.retain(|(order_digest, _)| {
+            self.book.get(order_digest).is_some_and(|tracked| {
+                self.repeats.find_cause(context, *order_digest, tracked.get_order())
+                    == Some(RepeatCause::ImminentDeadline)
+            })
+        });
+        self.handle_responses(context, gateway, timeouts);
+    }
+
     fn handle_response(
         &mut self,
         context: &mut Context,

@@ -191,6 +191,9 @@ impl DecisionCore {
                     None => auctioneer.handle_responses(context, sender, responses),
                 };
             }
+            ToVenue::Withheld(timeouts) => {
+                return auctioneer.handle_withheld_timeouts(context, sender, timeouts);
+            }
             ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
             ToVenue::Price(message) => return relay_price(context, sender, message),
             ToVenue::Revoking { order_digest } => {

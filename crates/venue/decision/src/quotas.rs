@@ -90,7 +90,7 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
         ToVenue::Poll { overdue_orders: orders, .. } => {
             (orders.len() <= MAX_OVERDUE_ORDERS).then(|| sum_costs(orders))
         }
-        ToVenue::Responses(responses) => {
+        ToVenue::Responses(responses) | ToVenue::Withheld(responses) => {
             (responses.len() <= MAX_ITEMS_PER_MESSAGE).then_some(MESSAGE_COST * responses.len())
         }
         ToVenue::FetchDecisions { claims } => {

@@ -90,8 +90,7 @@ struct Answer {
     is_withdrawn: bool,
     /// Whether a quote from before this gateway started may still trade, so that a decline is not final yet.
     may_have_earlier_quote: bool,
-    /// Whether the dealer is not asked, since a lost part of the log may hold its final answer, or since its quote
-    /// may expire too early to win.
+    /// Whether the dealer is not asked, since its quote may expire too early to win.
     is_withheld: bool,
     /// Whether the log has synced that the request was declined or has missed its auction.
     is_closure_synced: bool,

@@ -6,7 +6,7 @@ use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
 use vireo_protocol::{DateBound, VenueId, compute_order_digests};
-use vireo_prover::create_venue_decline;
+use vireo_prover::{create_timeouts, create_venue_decline};
 use vireo_runtime::Budget;
 
 use super::{Answer, Dealers, InboundQuoteRequest, OpenRequest, VenueReports};
@@ -360,13 +360,11 @@ impl Dealers {
                 return;
             }
             // A lost part of the log may hold the dealer's final answer. Without a response the auction is repeated,
-            // whereas a timeout would let a worse quote win. If it cannot be, a wait would only let rivals' quotes expire.
+            // whereas a timeout would let a worse quote win. Only the venue knows whether the order has the time for that.
             if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
-                let open = self.requests.get_mut(&digest).expect("the request is open");
-                if open.request.terms.is_deadline_near {
-                    return self.withhold_request(context, digest, dealer);
-                }
-                open.answers.pop();
+                let timeout = create_timeouts(&[(&*context.accounts[dealer].keys, digest)]).remove(0);
+                context.venues.queue_withheld_timeout(sender, digest, timeout);
+                self.requests.get_mut(&digest).expect("the request is open").answers.pop();
                 return self.digests.remove(order_alias, digest);
             }
             if expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context)) {

@@ -466,7 +466,9 @@ impl Core for GatewayCore {
 
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {
         match envelope.decode() {
-            Ok(ToVenue::Responses(_) | ToVenue::Price(_)) => LeaseRequirement::Reservation,
+            Ok(ToVenue::Responses(_) | ToVenue::Withheld(_) | ToVenue::Price(_)) => {
+                LeaseRequirement::Reservation
+            }
             // The watcher challenges a claim whose decision it cannot fetch.
             Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
             Err(_) if is_protective_submission(envelope) => LeaseRequirement::None,

@@ -151,9 +151,9 @@ impl RetryHistory {
             _ if is_overloaded => return (None, None),
             Some(expired) => RepeatCause::ExpiredQuote { earlier_digest: expired.order_digest },
             None if self.undecided_count >= max_count => RepeatCause::LateGateways,
-            None if is_near
-                || (self.undecided_count >= MIN_SPOILED_ATTEMPTS
-                    && is_deadline_near(context, stored, MIN_SPOILED_ATTEMPTS)) =>
+            None if is_near => RepeatCause::ImminentDeadline,
+            None if self.undecided_count >= MIN_SPOILED_ATTEMPTS
+                && is_deadline_near(context, stored, MIN_SPOILED_ATTEMPTS) =>
             {
                 RepeatCause::NearDeadline
             }
@@ -195,7 +195,7 @@ impl RetryHistory {
 }
 
 /// Returns whether the order lacks the time for `spoiled_count` spoiled attempts and a trade.
-pub(super) fn is_deadline_near(context: &Context, stored: &StoredOrder, spoiled_count: u64) -> bool {
+fn is_deadline_near(context: &Context, stored: &StoredOrder, spoiled_count: u64) -> bool {
     context.estimate_ledger_time_ms() + compute_time_budget_ms(context, spoiled_count)
         > stored.lifetime.deadline_ms
 }

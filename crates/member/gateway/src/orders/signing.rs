@@ -12,7 +12,7 @@ use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, UnsignedOrder, create_orders};
 use vireo_wallet::GroupId;
 
-use super::{Attempt, OpenOrder, Orders, Phase, funding::is_funded, retry::is_deadline_near};
+use super::{Attempt, OpenOrder, Orders, Phase, funding::is_funded};
 use crate::{
     api::{Failure, NewOrderLine},
     context::{Completed, Context, SyncAction},
@@ -39,8 +39,7 @@ pub(super) struct UnsignedAttempt {
     keys: Arc<AccountKeys>,
     draft: OrderDraft,
     date_bound: Option<DateBound>,
-    expiry_reduction_ms: u16,
-    is_deadline_near: bool,
+    expiry_reduction_ms: u32,
 }
 
 pub(crate) struct SignedAttempt {
@@ -163,9 +162,7 @@ impl Orders {
             keys: account.keys.clone(),
             draft,
             date_bound,
-            expiry_reduction_ms: (ledger_time_ms + context.get_attempt_lifetime_ms() - expiry_ms) as u16,
-            is_deadline_near: repeat_cause == Some(RepeatCause::NearDeadline)
-                && is_deadline_near(context, stored, 0),
+            expiry_reduction_ms: (ledger_time_ms + context.get_attempt_lifetime_ms() - expiry_ms) as u32,
         });
         let phase = Phase::Signing(Box::new(Signing {
             expiry_ms,
@@ -197,7 +194,6 @@ impl Orders {
                         draft,
                         date_bound,
                         expiry_reduction_ms,
-                        is_deadline_near,
                         ..
                     } = attempt;
                     let memo_salt =
@@ -213,7 +209,6 @@ impl Orders {
                             input_binding,
                             date_bound,
                             expiry_reduction_ms,
-                            is_deadline_near,
                         },
                     )
                 })

@@ -1,7 +1,9 @@
 //! No quote contradicts a final state that its dealer was told, although a venue repeats its request after a restart.
 
+use std::{cell::RefCell, rc::Rc};
+
 use vireo_gateway::api::*;
-use vireo_market::{Order, messages::ToMember};
+use vireo_market::{Order, RequestTerms, messages::ToMember};
 use vireo_protocol::{
     Mode,
     wire::{Channel, Envelope},
@@ -398,4 +400,29 @@ fn trade_a_short_lived_order_whose_only_dealer_has_just_lost_its_disk() {
     submit_order_after_disk_loss(&mut fixture, DEALER, &[DEALER], 10_000);
 
     fixture.wait_for_settlement("a", DEALER);
+}
+
+#[test]
+fn send_a_dealer_the_same_terms_for_every_lifetime_that_covers_a_full_attempt() {
+    let [short_terms, default_terms] = [Some(10_000), None].map(|lifetime_ms| {
+        let (mut fixture, terms) = (Fixture::new_funded(1), Rc::new(RefCell::new(None)));
+        let recorded_terms = terms.clone();
+        fixture.simulation.set_message_filter(move |_, envelope| {
+            if let Ok(ToMember::Requests(requests)) = envelope.decode() {
+                recorded_terms.replace(Some(requests[0].1.terms.clone()));
+            }
+            true
+        });
+        fixture.submit_order(&NewOrder { lifetime_ms, ..create_order("a", MILLION, Mode::Proven) }).unwrap();
+        fixture.wait_for_settlement("a", DEALER);
+        terms.take().expect("a dealer was asked")
+    });
+
+    // These two fields are random.
+    let request_secret = default_terms.request_secret.clone();
+    let auction_digest = default_terms.auction_digest;
+    assert!(
+        RequestTerms { request_secret, auction_digest, ..short_terms } == default_terms,
+        "the terms differ"
+    );
 }

@@ -87,7 +87,9 @@ impl Oracle {
         self.list_concurrent_faults(planned).any(|fault| {
             let is_outage = fault.kind == FaultKind::Partition || affects_gateway(fault, dealer);
             let is_withheld = is_short
-                && (has_timeout || open_ms >= timeout_ms)
+                && (has_timeout
+                    || self.withheld_requests.contains(&(*digest, get_key(dealer)))
+                    || open_ms >= timeout_ms)
                 && (loses_disk(fault, dealer) || self.prolongs_disk_recovery(fault, dealer));
             // A venue waits for a delayed response, unless an outage has made it treat the gateway as silent.
             (fault.kind == FaultKind::LossyNetwork && (has_timeout || open_ms >= timeout_ms + extension_ms))

@@ -73,6 +73,8 @@ pub struct Oracle {
     acceptance_times_ms: BTreeMap<String, u64>,
     /// Oldest first, by order id.
     attempts: BTreeMap<String, Vec<SentAttempt>>,
+    /// The order digest and the dealer of each timeout in a [`ToVenue::Withheld`].
+    withheld_requests: BTreeSet<(Digest, PublicKey)>,
 }
 
 impl Oracle {
@@ -96,6 +98,7 @@ impl Oracle {
             trading_start_ms: 0,
             acceptance_times_ms: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            withheld_requests: BTreeSet::new(),
             plan,
             workload,
             recorder,
@@ -151,6 +154,8 @@ impl Oracle {
                         }
                     }
                 }
+                Ok(ToVenue::Withheld(timeouts)) => (self.withheld_requests)
+                    .extend(timeouts.iter().map(|(digest, timeout)| (*digest, *timeout.get_dealer()))),
                 _ => {}
             },
             Channel::ToInstruction => {
