@@ -40,7 +40,8 @@ pub(crate) struct FailureLog {
     pub tag_aliases: Arc<TagAliases>,
 }
 
-/// By client and by the tag under which the release of log version 4 has returned a failure of version 3, its present tag.
+/// A failure of log version 3 can have two tags: its count, and the higher one that the release of version 4 gave it. By client
+/// and by either tag, the other one.
 pub(crate) type TagAliases = BTreeMap<(PublicKey, u64), u64>;
 
 /// The encoding of a [`FailureLog`].
@@ -106,8 +107,26 @@ impl FailureLog {
         let alias = order.tag.max(last_alias.map_or(0, |((_, alias), _)| alias + 1));
         let tag = self.push_order(client, FailedOrder { tag: 0, ..order }).tag;
         if alias > tag {
-            Arc::make_mut(&mut self.tag_aliases).insert((client, alias), tag);
+            self.insert_alias(client, tag, alias);
         }
+    }
+
+    /// Records that two tags name the same failure of `client`, unless `tag` has an alias. Returns whether the pair is new.
+    pub fn insert_alias(&mut self, client: PublicKey, tag: u64, alias: u64) -> bool {
+        let is_new = !self.tag_aliases.contains_key(&(client, tag));
+        if is_new {
+            Arc::make_mut(&mut self.tag_aliases).extend([((client, tag), alias), ((client, alias), tag)]);
+        }
+        is_new
+    }
+
+    /// Returns the tag under which this log has the failure that `tag` names. If it has neither, the lower one skips nothing.
+    fn resolve_alias(&self, client: &PublicKey, tag: u64) -> u64 {
+        let Some(&alias) = self.tag_aliases.get(&(*client, tag)) else { return tag };
+        let (lower_tag, higher_tag) = (tag.min(alias), tag.max(alias));
+        let has_higher_tag = (self.clients.get(client))
+            .is_some_and(|own| own.orders.binary_search_by_key(&higher_tag, |order| order.tag).is_ok());
+        if has_higher_tag { higher_tag } else { lower_tag }
     }
 
     /// Marks the oldest unsynced entry as synced.
@@ -133,7 +152,7 @@ impl FailureLog {
 
     /// Returns the oldest failures of `client` whose tags are above `after_tag`, which may be an alias.
     pub fn list_failures(&self, client: &PublicKey, after_tag: Option<u64>) -> Vec<FailedOrder> {
-        let after_tag = after_tag.map(|tag| self.tag_aliases.get(&(*client, tag)).copied().unwrap_or(tag));
+        let after_tag = after_tag.map(|tag| self.resolve_alias(client, tag));
         let later_orders = self.list_newest_first(client).take_while(|order| Some(order.tag) > after_tag);
         later_orders.collect::<Vec<_>>().into_iter().rev().take(MAX_FAILURES_PER_CALL).cloned().collect()
     }

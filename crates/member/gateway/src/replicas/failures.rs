@@ -21,7 +21,9 @@ use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
     dealers::EXPIRY_TOLERANCE_MS,
+    failures::TagAliases,
     finished::{Fingerprint, Finished, Outcome, create_key},
+    storage::LogRecord,
 };
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
@@ -29,8 +31,8 @@ const WRITE_INTERVAL_MS: u64 = 1_000;
 /// A process that replaces this one reports no final failure before the expiry of an attempt that is signed this long
 /// after the start of a completed write.
 pub(crate) const EXCLUSIVE_DURATION_MS: u64 = 8_000;
-/// A page is full once less than this remains, which is more than the largest failure.
-const PAGE_RESERVE_BYTES: usize = 256;
+/// A page is full once less than this remains, which is more than the largest failure with its alias.
+const PAGE_RESERVE_BYTES: usize = 288;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FinalFailure {
@@ -52,6 +54,9 @@ struct Page {
     max_expiry_ms: u64,
     /// The writer's [`Context::get_ledger_lag_ms`], from which a later process tells whether the ledger has halted since.
     ledger_lag_ms: u64,
+    /// Those of `failures`. They are stored after the shard, so a delta has none.
+    #[borsh(skip)]
+    tag_aliases: TagAliases,
 }
 
 impl Page {
@@ -65,7 +70,7 @@ impl Page {
     }
 
     fn count_free_bytes(&self) -> usize {
-        (PAGE_BYTES - TAG_BYTES - PAGE_RESERVE_BYTES).saturating_sub(count_bytes(self))
+        (PAGE_BYTES - TAG_BYTES - PAGE_RESERVE_BYTES).saturating_sub(count_bytes(&(self, &self.tag_aliases)))
     }
 }
 
@@ -199,7 +204,9 @@ impl Context {
         let has_adopted_pages = !pages.is_empty();
         let copies = pages.iter().flat_map(|(_, page)| &page.failures);
         let copied_nullifiers = copies.map(|failure| failure.order.nullifier).collect();
+        let copied_aliases = pages.iter().flat_map(|(_, page)| page.tag_aliases.clone()).collect();
         if has_adopted_pages {
+            self.adopt_aliases(&copied_aliases);
             self.adopt_pages(pages);
         }
         let replicas = &mut self.replicas.failures;
@@ -235,7 +242,7 @@ impl Context {
             // A standby's pages say nothing of this disk. In a full ring, old failures would replace later ones.
             let is_new_disk = replicas.applied_version == 0 && replicas.page.number < PAGE_COUNT.into();
             if is_first_write && (is_new_disk || !replicas.page.is_backfilled) {
-                self.queue_logged_failures(&copied_nullifiers);
+                self.queue_logged_failures(&copied_nullifiers, &copied_aliases);
             }
             if is_first_write {
                 self.finished
@@ -249,12 +256,19 @@ impl Context {
     }
 
     /// Queues the log's failures that are not among `copied_nullifiers`: those of an earlier release, or those whose pages
-    /// the nodes have lost. The filter must have only the fetched shards.
-    fn queue_logged_failures(&mut self, copied_nullifiers: &BTreeSet<Nullifier>) {
+    /// the nodes have lost. It also queues those whose aliases have no copy. The filter must have only the fetched shards.
+    fn queue_logged_failures(
+        &mut self,
+        copied_nullifiers: &BTreeSet<Nullifier>,
+        copied_aliases: &TagAliases,
+    ) {
         let replicas = &mut self.replicas.failures;
         let mut copied_keys = BTreeSet::from_iter(copied_nullifiers.iter().map(create_key));
         for (client, order) in self.failures.list_entries() {
-            if !copied_nullifiers.contains(&order.nullifier)
+            let lacks_alias = self.failures.tag_aliases.get(&(client, order.tag)).is_some_and(|&alias| {
+                [order.tag, alias].into_iter().all(|tag| !copied_aliases.contains_key(&(client, tag)))
+            });
+            if (lacks_alias || !copied_nullifiers.contains(&order.nullifier))
                 && let Some(Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(_) }) =
                     self.finished.get(&order.nullifier)
             {
@@ -283,12 +297,13 @@ impl Context {
     fn take_fetched_pages(&mut self) -> Vec<(u64, Page)> {
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
         let min_version = compute_page_version(replicas.applied_version).max(replicas.version + 1);
-        let values = client.take_fetched_values::<(Page, Shard)>(CONTROLS_INDEX + 1.., min_version);
+        let values =
+            client.take_fetched_values::<(Page, Shard, TagAliases)>(CONTROLS_INDEX + 1.., min_version);
         let mut pages = Vec::<(u64, Page)>::new();
-        for (index, version, (content, shard)) in values {
+        for (index, version, (content, shard, tag_aliases)) in values {
             if index < FIRST_DELTA_INDEX {
                 replicas.filter.merge_shard(content.get_position(), &shard);
-                pages.push((version, content));
+                pages.push((version, Page { tag_aliases, ..content }));
             } else if let Some((page_version, page)) = pages.last_mut()
                 && compute_page_version(*page_version) == compute_page_version(version)
             {
@@ -316,6 +331,17 @@ impl Context {
         let halted_ms = self.estimate_committee_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
         let lead_ms = halted_ms.min(EXPIRY_TOLERANCE_MS);
         page.max_expiry_ms.max(ledger_time_ms + lead_ms + self.get_attempt_lifetime_ms())
+    }
+
+    /// Logs those of `aliases` that the disk lacks.
+    fn adopt_aliases(&mut self, aliases: &TagAliases) {
+        let mut has_new_alias = false;
+        for (&(client, tag), &alias) in aliases {
+            has_new_alias |= self.failures.insert_alias(client, tag, alias);
+        }
+        if has_new_alias {
+            self.log.append_change(LogRecord::TagsAliased(self.failures.tag_aliases.clone()));
+        }
     }
 
     /// Continues from the last of `pages`.
@@ -356,8 +382,9 @@ impl Context {
         let FailureReplicas { page, deltas, version, queue, written_failures, min_backfilled_number, .. } =
             &mut self.replicas.failures;
         if is_new_page {
-            (page.number, page.failures) = (page.number + 1, Vec::new());
+            (page.number, page.failures, page.tag_aliases) = (page.number + 1, Vec::new(), TagAliases::new());
         }
+        let alias_count = page.tag_aliases.len();
         let (version, mut free_bytes) = (*version + 1, page.count_free_bytes());
         let delta_index = (version % DELTA_COUNT as u64) as usize;
         // The queue is spread over the backfill's pages, so that a later failure is final only once all are written.
@@ -368,14 +395,20 @@ impl Context {
             && let Some(failure) = queue.pop_failure()
         {
             free_bytes = free_bytes.saturating_sub(count_bytes(&failure));
+            if let Some(entry) = self.failures.tag_aliases.get_key_value(&(failure.client, failure.order.tag))
+            {
+                free_bytes = free_bytes.saturating_sub(count_bytes(&entry));
+                page.tag_aliases.insert(*entry.0, *entry.1);
+            }
             page.failures.push(failure.clone());
             deltas[delta_index].push(failure.clone());
             written_failures.push(failure);
         }
         page.is_backfilled |= queue.is_empty() && later_page_count == 0;
-        let delta = Page { failures: deltas[delta_index].clone(), ..*page };
+        let delta = Page { failures: deltas[delta_index].clone(), tag_aliases: TagAliases::new(), ..*page };
         if is_new_page
             || free_bytes == 0
+            || page.tag_aliases.len() > alias_count
             || count_bytes(&delta) + TAG_BYTES > DELTA_BYTES
             || version.is_multiple_of(VERSIONS_PER_PAGE)
         {
@@ -402,13 +435,10 @@ impl Context {
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
         let content =
             Page { synced_version: replicas.synced_version, max_expiry_ms, ledger_lag_ms, ..content };
-        // No failure precedes the first page.
-        if index < FIRST_DELTA_INDEX && content.number > 0 {
-            client.write_value(
-                index,
-                version,
-                &(&content, replicas.filter.get_shard(content.get_position())),
-            );
+        // No failure precedes the first page, so it has a shard only if aliases follow.
+        if index < FIRST_DELTA_INDEX && (content.number > 0 || !content.tag_aliases.is_empty()) {
+            let shard = replicas.filter.get_shard(content.get_position());
+            client.write_value(index, version, &(&content, shard, &content.tag_aliases));
         } else {
             client.write_value(index, version, &content);
         }

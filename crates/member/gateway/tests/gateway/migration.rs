@@ -176,11 +176,11 @@ fn give_a_version_3_failure_the_same_tag_before_and_after_its_checkpoint() {
     }
 }
 
-/// Returns the network on the restored backup, and the tag that the upgraded disk gave the first of its two failures.
-fn restore_version_3_backup() -> (Fixture, u64) {
-    let (mut fixture, gateway, keys) = (Fixture::new(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
+/// Returns a log of version 3 with these failed orders and lease ends, and that log after a start of the release of version 4.
+fn create_version_3_logs(fixture: &Fixture, orders: &[(&str, u64)]) -> [Vec<Vec<u8>>; 2] {
+    let keys = derive_test_keys(CLIENT);
     let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
-    let backup_entries = [("first", 7_000u64), ("second", 8_000)].map(|(order_id, lease_end_ms)| {
+    let backup_entries = Vec::from_iter(orders.iter().map(|&(order_id, lease_end_ms)| {
         let order_tag = keys.viewing_key.derive_order_tag(order_id);
         let nullifier = compute_order_nullifier(&network_id, &client, &order_tag);
         let changes = (
@@ -190,9 +190,17 @@ fn restore_version_3_backup() -> (Fixture, u64) {
             (2u8, nullifier, Some(1u64), 0u8, Failure::Unfunded),
         );
         encode(&(3u32, network_id, 0u64, 0u8, changes))
-    });
+    }));
     let version_4_entry = encode(&(4u32, network_id, 0u64, 0u8, EMPTY_LIST));
     let upgraded_entries = [&backup_entries[..], &[version_4_entry]].concat();
+    [backup_entries, upgraded_entries]
+}
+
+/// Returns the network on the restored backup, and the tag that the upgraded disk gave the first of its two failures.
+fn restore_version_3_backup() -> (Fixture, u64) {
+    let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+    let [backup_entries, upgraded_entries] =
+        create_version_3_logs(&fixture, &[("first", 7_000), ("second", 8_000)]);
     fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(upgraded_entries));
     let first_tag = list_failures_after_restart(&mut fixture, None)[0].tag;
     fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(backup_entries));
@@ -221,7 +229,6 @@ fn continue_a_version_4_cursor_among_version_3_failures_after_the_restore_of_the
 }
 
 #[test]
-#[should_panic(expected = "the cursor skips a failure")]
 fn continue_a_version_4_cursor_after_the_loss_of_a_restored_version_3_backup() {
     let (mut fixture, first_tag) = restore_version_3_backup();
     // The release that wrote version 4 made no copies, and a simulated settlement node loses its registers in a restart.
@@ -238,6 +245,41 @@ fn continue_a_version_4_cursor_after_the_loss_of_a_restored_version_3_backup() {
     let orders = list_failures_after_restart(&mut fixture, Some(first_tag));
 
     assert_eq!(orders.len(), 1, "the cursor skips a failure");
+}
+
+#[test]
+fn continue_every_cursor_among_version_3_failures_on_every_later_disk() {
+    // Ids of the maximum length fill several pages.
+    let order_ids = Vec::from_iter((0..200).map(|index| format!("{index:0MAX_ID_BYTES$}")));
+    let orders = Vec::from_iter(order_ids.iter().map(String::as_str).zip((7_000..).step_by(2)));
+    for is_backup_first in [false, true] {
+        let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+        let [backup, upgraded] = create_version_3_logs(&fixture, &orders);
+        let mut disks = vec![&upgraded[..], &backup, &[], &upgraded, &[], &backup];
+        disks.drain(..usize::from(is_backup_first));
+        let mut cursors = Vec::new();
+        for (disk_index, entries) in disks.into_iter().enumerate() {
+            fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries.to_vec()));
+            // The second start reads the aliases from the log.
+            for _ in 0..2 {
+                let listed_orders = list_failures_after_restart(&mut fixture, None);
+                cursors.extend([0, 99, 199].map(|index| (index, listed_orders[index].tag)));
+                fixture.run_for(5_000);
+
+                for &(index, tag) in &cursors {
+                    let call = Call::ListFailures { member: parse_member(CLIENT), after_tag: Some(tag) };
+                    let Ok(Reply::Failures(later_orders)) = fixture.send_call(CLIENT, call) else {
+                        panic!("expected a list of failures")
+                    };
+                    assert!(
+                        later_orders.iter().map(|order| &order.order_id).eq(&order_ids[index + 1..]),
+                        "disk {disk_index} lists {} failures after index {index}, with tag {tag}",
+                        later_orders.len()
+                    );
+                }
+            }
+        }
+    }
 }
 
 #[test]
