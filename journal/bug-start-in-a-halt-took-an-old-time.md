@@ -9,7 +9,7 @@ If the first new block came before the submission, a held order instead expired 
 never started, because a front end's log may be an older copy.
 
 **Fix.** Each settlement node states its clock when it lists a gateway's registers, which 11 must do before the gateway catches up. The sixth latest is a time that a correct node has reached.
-If the first header is over 1 s older, that time counts until a recent header arrives, or for 16 blocks. Restored orders and the FIX front end use the same estimate. The lease of an order that this process has received
+If the first header is over 1 s older, that time counts until a recent header arrives, or [for 17 headers](bug-reconnection-in-a-halt-took-an-old-time.md). Restored orders and the FIX front end use the same estimate. The lease of an order that this process has received
 and still holds starts at its submission, and its lifetime still counts from its receipt.
 
 **Rejected.** The host's clock would expire every FIX order on a host that is ahead. Waiting for a new block would make a gateway unavailable for the whole halt. Using the nodes' clocks always would keep

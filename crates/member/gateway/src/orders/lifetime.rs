@@ -35,9 +35,9 @@ const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
 /// The number of recent intervals between blocks that show whether the committee is slow.
 const BLOCK_INTERVAL_COUNT: usize = 4;
-/// A header that would set the wall clock back by more than this is an old one, unless an audit confirms it.
+/// A header that would set the wall clock back by more than this is an old one.
 const MAX_UNAUDITED_STEP_BACK_MS: u64 = 1_000;
-/// This many blocks after the first header of a process, none is from before the halt in which it may have started.
+/// After an old header and this many more, none is from before the halt in which a process may have started or reconnected.
 const MAX_EARLIER_BLOCK_COUNT: u64 = 16;
 /// Bounds a header's age at its arrival, as a multiple of the time by which ledger time falls behind in one block.
 const MAX_DELAY_FACTOR: u64 = 8;
@@ -226,12 +226,14 @@ impl Orders {
 type HostClock = fn(u64) -> u64;
 
 /// A lower bound on Unix time, from the certified headers, or from the settlement nodes' clocks after a start in a halt.
+///
+/// An old header does not set it back at once, since the gateway may have reconnected in a halt.
 #[derive(Default)]
 pub(super) struct WallClock {
     /// The latest header, and the local time of its arrival.
     sample: (Header, u64),
-    /// The height of the first header, the settlement nodes' time then, and the local time, if that header was old. Its
-    /// arrival shows no time, and neither does that of a block that was proposed before the end of the halt.
+    /// If the latest header was old at its arrival: the number of old headers directly before it, and the Unix time and the local
+    /// time then. Such an arrival shows no time, since the block may be from before the end of a halt.
     halted_start: Option<(u64, u64, u64)>,
     /// By how much each recent interval between two blocks exceeded its step of ledger time.
     excess_intervals_ms: [u64; BLOCK_INTERVAL_COUNT],
@@ -249,15 +251,13 @@ impl WallClock {
     /// Takes `committee_time_ms` as the present if `header`, the first of this process, is older.
     pub fn record_start(&mut self, now_ms: u64, header: &Header, committee_time_ms: u64) {
         self.halted_start = (header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS < committee_time_ms)
-            .then_some((header.height, committee_time_ms, now_ms));
+            .then_some((0, committee_time_ms, now_ms));
     }
 
     pub fn record_header(&mut self, now_ms: u64, header: &Header) {
         let previous = self.sample.0;
-        let is_recent = header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS >= self.estimate_time_ms(now_ms);
-        self.halted_start
-            .take_if(|(height, ..)| is_recent || header.height > *height + MAX_EARLIER_BLOCK_COUNT);
         if header.wall_time_ms != previous.wall_time_ms {
+            let time_ms = self.estimate_time_ms(now_ms);
             let excess_ms = (header.wall_time_ms.saturating_sub(previous.wall_time_ms))
                 .saturating_sub(header.ledger_time_ms.saturating_sub(previous.ledger_time_ms));
             self.excess_intervals_ms.rotate_right(1);
@@ -266,6 +266,16 @@ impl WallClock {
             } else {
                 excess_ms / header.height.saturating_sub(previous.height).max(1)
             };
+            // A timestamp falls only if the nodes' clocks have stepped back.
+            let is_old = previous.height > 0
+                && header.wall_time_ms > previous.wall_time_ms
+                && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS + self.compute_max_delay_ms() < time_ms;
+            let header_count = self.halted_start.map_or(0, |(header_count, ..)| header_count + 1);
+            self.halted_start = (is_old && header_count <= MAX_EARLIER_BLOCK_COUNT).then_some((
+                header_count,
+                time_ms,
+                now_ms,
+            ));
             self.sample = (*header, now_ms);
         }
     }
@@ -284,8 +294,12 @@ impl WallClock {
     /// no effect on a committee at its normal rate, even after a halt.
     pub fn estimate_delay_ms(&self, now_ms: u64) -> u64 {
         let host_time_ms = self.host_clock.map_or(0, |get_unix_time_ms| get_unix_time_ms(now_ms));
-        (host_time_ms.saturating_sub(self.estimate_time_ms(now_ms)))
-            .min(MAX_DELAY_FACTOR * self.compute_excess_interval_ms())
+        (host_time_ms.saturating_sub(self.estimate_time_ms(now_ms))).min(self.compute_max_delay_ms())
+    }
+
+    /// Returns the age at its arrival that a slow committee explains in a header.
+    fn compute_max_delay_ms(&self) -> u64 {
+        MAX_DELAY_FACTOR * self.compute_excess_interval_ms()
     }
 
     /// Returns the second longest of the recent excess intervals, which a single halt does not affect.
@@ -299,6 +313,25 @@ impl WallClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn follow_old_headers_only_after_a_step_back_or_a_series_of_them() {
+        let mut clock = WallClock::default();
+        let mut record_header = |now_ms, wall_time_ms| {
+            let height = clock.sample.0.height + 100;
+            let header = Header { height, wall_time_ms, ledger_time_ms: wall_time_ms, ..Header::default() };
+            clock.record_header(now_ms, &header);
+            clock.estimate_time_ms(now_ms)
+        };
+        assert_eq!(record_header(0, 1_000_000), 1_000_000);
+
+        for index in 0..=MAX_EARLIER_BLOCK_COUNT {
+            assert_eq!(record_header(60_000 + index, 1_010_000 + index), 1_060_000 + index);
+        }
+        assert_eq!(record_header(60_500, 1_010_500), 1_010_500);
+        assert_eq!(record_header(90_000, 1_011_000), 1_040_000);
+        assert_eq!(record_header(90_500, 1_000_000), 1_000_000);
+    }
 
     #[test]
     fn count_the_host_clock_only_as_far_as_slow_blocks_explain_it() {

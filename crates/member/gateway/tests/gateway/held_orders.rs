@@ -1,7 +1,10 @@
 //! A front end holds an order during the catch-up or an overload, and another API cancels it.
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, wire::Envelope};
+use vireo_protocol::{
+    Mode,
+    wire::{Channel, Envelope},
+};
 use vireo_prover::testing::derive_test_key;
 
 use crate::{faults::write_checkpoint, fixture::*};
@@ -277,6 +280,50 @@ fn continue_an_order_of_a_gateway_that_has_restarted_twice_in_a_long_halt() {
     fixture.set_venues_paused(false);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+/// Disconnects the client's gateway from the ledger, which runs for `running_ms` and then halts. It reconnects 36 s into the halt.
+fn reconnect_in_halt(running_ms: u64) -> Fixture {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.run_for(2_000);
+    fixture.simulation.set_message_filter(|_, envelope| {
+        envelope.peer != get_gateway(CLIENT) || envelope.channel != Channel::LedgerResponse
+    });
+    fixture.run_for(running_ms);
+    fixture.committee.set_halted(true);
+    fixture.run_for(36_000);
+    fixture.simulation.set_message_filter(|_, _| true);
+    let min_height = fixture.committee.inspect_ledger(|ledger| ledger.get_header().height);
+    fixture.send_call(CLIENT, Call::GetBalances { member: parse_member(CLIENT), min_height }).unwrap();
+    fixture
+}
+
+#[test]
+fn continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts() {
+    for running_ms in [1_000, 20_000] {
+        let mut fixture = reconnect_in_halt(running_ms);
+        fixture.set_venues_paused(true);
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(300);
+        fixture.committee.set_halted(false);
+        fixture.set_venues_paused(false);
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
+
+#[test]
+fn trade_no_order_after_its_lifetime_at_a_gateway_that_has_reconnected_in_a_long_halt() {
+    let mut fixture = reconnect_in_halt(20_000);
+    let order = NewOrder { lifetime_ms: Some(19_000), ..receive_order(&fixture, "a") };
+    fixture.run_for(20_000);
+
+    fixture.submit_order(&order).unwrap();
+    fixture.committee.set_halted(false);
+
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Expired);
 }
 
 fn send_at_start(fixture: &mut Fixture, states: &[bool]) {

@@ -1,0 +1,19 @@
+# A gateway that reconnected in a halt took the last header's time as the present
+
+**Found by** a model that read the fix of [the same bug at a start](bug-start-in-a-halt-took-an-old-time.md), and reproduced it on real processes.
+
+**Symptom.** A gateway was cut off, the ledger halted, and the gateway reconnected 36 s later. An order that it then accepted expired at its next restart, 1.9 s into a lifetime of 34 s.
+In a simulation, an order that a front end had held for longer than its lifetime traded.
+
+**Cause.** A header that an audit confirmed could set the gateway's Unix time back by any amount, so that it follows a step of all clocks. The last block before a halt is such a header if the gateway reads it late.
+
+**Fix.** A header that is over 1 s old at its arrival leaves the clock running, for up to 17 such headers in a row. It counts at once if its timestamp is below the previous one, which only a step of the clocks causes,
+or if the recent intervals between blocks explain its age. A start in a halt now ends by the same rule.
+
+**Failed attempt.** Without the second exception, a slow committee's headers were all old, so the gateway measured no delay and started attempts that could not execute in time
+(`start_no_attempt_that_a_slow_committee_cannot_execute_within_the_lifetime`).
+
+**Cost.** If all clocks step back during a disconnection, by less than its length, the gateway's time is ahead by that step for 17 headers.
+
+**Tests.** `continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts`, `trade_no_order_after_its_lifetime_at_a_gateway_that_has_reconnected_in_a_long_halt`,
+`follow_old_headers_only_after_a_step_back_or_a_series_of_them`.
