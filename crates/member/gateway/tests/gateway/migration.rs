@@ -322,3 +322,44 @@ fn restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint()
 
     assert_eq!(fixture.submit_order(&create_test_order("a")).unwrap().status.state, expected);
 }
+
+#[test]
+fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgrade() {
+    let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+    let (network_id, client) =
+        (*fixture.network.configuration.get_network_id(), derive_test_keys(CLIENT).get_account());
+    let [backup_entry, later_entry] = [true, false].map(|is_kill_switch_on| {
+        let changes = (1u32, 4u8, client, Controls { is_kill_switch_on, ..Controls::default() });
+        encode(&(4u32, network_id, 0u64, 0u8, changes))
+    });
+    let mut read_kill_switch = |entries: Vec<Vec<u8>>| {
+        fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(1_000);
+        match fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }) {
+            Ok(Reply::Controls(controls)) => controls.is_kill_switch_on,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    };
+
+    assert!(!read_kill_switch(vec![backup_entry.clone(), later_entry]));
+
+    assert!(!read_kill_switch(vec![backup_entry]), "the backup has brought back its kill switch");
+}
+
+#[test]
+fn keep_the_kill_switch_of_a_version_4_log_although_an_empty_standby_has_started_first() {
+    let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+    fixture.run_for(1_000);
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(1_000);
+    let controls = Controls { is_kill_switch_on: true, ..Controls::default() };
+    let changes = (1u32, 4u8, derive_test_keys(CLIENT).get_account(), &controls);
+    let entry = encode(&(4u32, fixture.network.configuration.get_network_id(), 0u64, 0u8, changes));
+
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries([entry]));
+    fixture.simulation.restart_node(gateway);
+
+    let reply = fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) });
+    assert_eq!(reply, Ok(Reply::Controls(controls)));
+}
