@@ -8,6 +8,5 @@
 - **Fix:** a process's first write starts an epoch above every version that it has read, and it writes nothing else before a quorum has that. Its later versions
   count up within the epoch. A read of the controls is unavailable until then.
 - **Cost:** a gateway that starts during a halt shows no controls, though it takes changes.
-- **Not fixed:** by reading, a first write that reaches at most five nodes can outrank the next process's epoch if ledger time has not advanced. That hides later
-  failures only if those nodes stay unreachable for that process's whole life, and its disk is then lost too.
+- **A later correction:** a first write that reached at most five nodes could [outrank the next process's epoch](bug-partial-write-outranked-an-epoch.md).
 - **Tests:** `gateway::keep_a_standbys_controls_on_a_disk_with_a_change_that_no_node_has_stored`, `gateway::show_no_controls_before_their_copies_have_been_read`.

@@ -31,6 +31,9 @@ const WRITE_INTERVAL_MS: u64 = 1_000;
 /// A process that replaces this one reports no final failure before the expiry of an attempt that is signed this long
 /// after the start of a completed write.
 pub(crate) const EXCLUSIVE_DURATION_MS: u64 = 8_000;
+/// This much ledger time after its catch-up, a process starts a second epoch. It follows those of all earlier processes, even one
+/// whose only write has reached no node that this process can read.
+const SECOND_EPOCH_DELAY_MS: u64 = 1_000;
 /// A page is full once less than this remains, which is more than the largest failure with its alias.
 const PAGE_RESERVE_BYTES: usize = 288;
 
@@ -140,6 +143,8 @@ pub(crate) struct FailureReplicas {
     filter: FailureFilter,
     /// Whether the ring may have overwritten pages that this disk has never read, so that only `filter` has their failures.
     pub(super) lacks_overwritten_pages: bool,
+    /// The ledger time from which the second epoch is due. It is `u64::MAX` once that has started.
+    second_epoch_ms: Option<u64>,
     is_writing: bool,
     write_started_ms: u64,
     next_write_ms: u64,
@@ -192,6 +197,9 @@ impl Context {
             return;
         };
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
+        if let Some(complete) = self.complete {
+            replicas.second_epoch_ms.get_or_insert(complete.ledger_time_ms + SECOND_EPOCH_DELAY_MS);
+        }
         if replicas.exclusive_until_ms.take_if(|until_ms| *until_ms <= self.now_ms).is_some() {
             client.invalidate_versions();
         }
@@ -251,7 +259,15 @@ impl Context {
             }
             self.write_page(self.replicas.client.create_epoch(ledger_time_ms, previous_version));
         } else if replicas.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= self.now_ms) {
-            self.write_queued_failures();
+            if replicas.second_epoch_ms.is_some_and(|due_ms| due_ms <= ledger_time_ms)
+                && replicas.is_exclusive(self.now_ms)
+            {
+                // Like the first write, it adds no failure, since the next process's first one may not outrank it.
+                self.write_page(self.replicas.client.create_epoch(ledger_time_ms, replicas.version));
+                self.replicas.failures.second_epoch_ms = Some(u64::MAX);
+            } else {
+                self.write_queued_failures();
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use vireo_gateway::api::*;
 use vireo_protocol::{Mode, wire::Channel};
-use vireo_runtime::simulation::DiskCopy;
+use vireo_runtime::{RegisterRequest, simulation::DiskCopy};
 
 use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*};
 
@@ -261,6 +261,38 @@ fn report_no_failure_as_final_before_a_quorum_has_stored_it() {
     assert!(!fixture.list_order_statuses("a").into_iter().any(OrderStatus::is_final));
     fixture.simulation.set_message_filter(|_, _| true);
     assert_eq!(fixture.wait_for_failure("a"), Failure::Unfunded);
+}
+
+#[test]
+fn keep_a_failure_although_five_unreachable_nodes_have_the_first_write_of_an_earlier_process() {
+    let (mut fixture, gateway) = (Fixture::new(5), get_gateway(CLIENT));
+    let nodes = fixture.network.configuration.settlement_nodes;
+    fixture.run_for(20_000);
+    fixture.committee.set_halted(true);
+    // Each of these processes reads the previous one's write, and takes a higher epoch.
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        !nodes[5..].contains(&envelope.peer) || !matches!(envelope.decode(), Ok(RegisterRequest::Put(_)))
+    });
+    for _ in 0..4 {
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(1_000);
+    }
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.channel != Channel::Register || !nodes[..5].contains(&envelope.peer)
+    });
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(1_000);
+    fixture.committee.set_halted(false);
+    fixture.submit_order(&create_old_order("a")).unwrap();
+    fixture.wait_for_failure("a");
+
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.channel != Channel::Register || !nodes[11..].contains(&envelope.peer)
+    });
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(list_failures(&mut fixture).len(), 1, "an earlier process's page has replaced the failure");
 }
 
 #[test]
