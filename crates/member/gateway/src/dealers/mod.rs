@@ -5,6 +5,7 @@
 
 mod answer_log;
 mod client_limits;
+mod collisions;
 mod controls;
 mod covers;
 mod digest_index;
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use answer_log::{AnswerLog, AnswerRecord};
 use client_limits::ClientLimits;
+use collisions::Collisions;
 pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
 use exposure::Exposures;
@@ -76,8 +78,6 @@ struct Answer {
     lease: Option<LeaseId>,
     /// Whether the allocator has the quote, with inputs or waiting for them.
     has_reservation: bool,
-    /// Whether the ledger has refused the quote's notes, and no later attempt has been quoted.
-    has_collided: bool,
     /// `None` also while a quote in state `Sent` is being signed.
     response: Option<Response>,
     /// Whether the ledger has this dealer's trade of the order, whose events supersede those of the quote.
@@ -134,6 +134,7 @@ pub(crate) struct Dealers {
     digests: DigestIndex<OrderAlias>,
     /// The open requests of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
+    collisions: Collisions,
     /// The quotes that hold notes before they are matched, by the arrival of their requests.
     exclusive_quotes: BTreeSet<(u64, Digest, AccountIndex)>,
     expiries: BTreeSet<(u64, Digest)>,

@@ -303,8 +303,10 @@ impl Dealers {
 
     fn record_collision(&mut self, context: &mut Context, digest: &Digest, dealer: AccountIndex) {
         let answer = self.find_answer(digest, dealer).expect("the quote is sent");
-        answer.has_collided |= !answer.is_withdrawn;
         let order_alias = answer.order_alias;
+        if !answer.is_withdrawn {
+            self.collisions.insert_collision(context, (order_alias, dealer), &self.requests[digest].request);
+        }
         self.reserve_after_collision(context, order_alias, dealer);
     }
 
@@ -312,6 +314,7 @@ impl Dealers {
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         self.latest_block.record_block(context, ledger_time_ms);
         self.prices.remove_expired_requests(context, ledger_time_ms);
+        self.collisions.remove_expired_collisions(ledger_time_ms);
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
         }

@@ -202,25 +202,12 @@ impl Dealers {
         else {
             return;
         };
-        for earlier in &digests {
-            if self.take_collision(earlier, digest, dealer) {
-                self.exclusive_quotes.insert((self.requests[digest].received_ms, *digest, dealer));
-                self.deferred_grants.retain(|grant| (grant.0, grant.1) != (*digest, dealer));
-                context.accounts.update_allocator(dealer).request_exclusive_notes(Holder::Quote(*digest));
-            }
+        let open = &self.requests[digest];
+        if self.collisions.take_collision(&(order_alias, dealer), &open.request) {
+            self.exclusive_quotes.insert((open.received_ms, *digest, dealer));
+            self.deferred_grants.retain(|grant| (grant.0, grant.1) != (*digest, dealer));
+            context.accounts.update_allocator(dealer).request_exclusive_notes(Holder::Quote(*digest));
         }
-    }
-
-    /// Returns, once, whether the quote for `earlier` has collided and `digest` requests the same lines.
-    fn take_collision(&mut self, earlier: &Digest, digest: &Digest, dealer: AccountIndex) -> bool {
-        let has_collided =
-            self.find_answer(earlier, dealer).is_some_and(|answer| std::mem::take(&mut answer.has_collided));
-        let list_lines = |digest: &Digest| {
-            let request = &self.requests[digest].request;
-            let lines = request.authorization.body.lines.iter().zip(&request.terms.lines);
-            lines.map(|(signed, line)| (signed.assets, line.quantity))
-        };
-        has_collided && list_lines(earlier).eq(list_lines(digest))
     }
 
     /// Returns whether an answer to any attempt at the order of `digest` satisfies `predicate`.

@@ -339,7 +339,6 @@ impl Dealers {
                 quoted_ms: 0,
                 lease: None,
                 has_reservation: false,
-                has_collided: false,
                 response: None,
                 has_traded: false,
                 is_matched: false,

@@ -3,6 +3,7 @@
 mod best_quote;
 mod missing_notes;
 mod penalties;
+mod slow_dealers;
 mod venue_outages;
 mod withheld_batches;
 

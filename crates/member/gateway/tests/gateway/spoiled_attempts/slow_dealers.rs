@@ -1,0 +1,44 @@
+//! A repeated quote gets exclusive notes, also if the request of the refused quote has expired by then.
+
+use std::collections::VecDeque;
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Event, Mode, Refusal};
+
+use crate::fixture::*;
+
+#[test]
+fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired() {
+    const ORDER_COUNT: usize = 4;
+    const ANSWER_DELAY_MS: u64 = 8_500;
+    let mut fixture = Fixture::with_quote_timeout(5, 10_000).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[3 * MILLION; ORDER_COUNT]);
+    fixture.prices.remove(DEALERS[1]);
+    let (member, price) = (parse_member(DEALERS[1]), fixture.get_bond().parse_price("99.5").unwrap());
+    for index in 0..ORDER_COUNT {
+        fixture.start_order(&create_order(&index.to_string(), 9 * MILLION / 4, Mode::Proven));
+    }
+
+    let (mut event_count, mut due_requests) = (0, VecDeque::new());
+    for time_ms in (0..45_000).step_by(50) {
+        fixture.run_for(50);
+        for event in &fixture.events[std::mem::replace(&mut event_count, fixture.events.len())..] {
+            if let EventKind::Request(request) = &event.kind
+                && event.member == member
+            {
+                due_requests.push_back((time_ms + ANSWER_DELAY_MS, request.request_id));
+            }
+        }
+        while let Some((_, request_id)) = due_requests.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
+            let (member, prices) = (member.clone(), vec![price]);
+            fixture.start_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None });
+        }
+    }
+
+    let is_repeated = |event: &Event| {
+        matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
+    };
+    assert!(fixture.count_refusals() > 0);
+    assert_eq!(fixture.count_events(is_repeated), 0, "a repeated quote is refused");
+    (0..ORDER_COUNT).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
+}

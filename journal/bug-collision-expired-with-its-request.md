@@ -1,0 +1,17 @@
+# A repeated quote got no exclusive notes once the first request had expired
+
+**Found by** an independent model tester of the trading core. With a quote timeout of 10 s and a dealer that answered after 8.5 s, 2 to 5 of 12 overlapping orders settled at a worse dealer.
+
+A model developer saw the same under overload, on the `full` profile at 2,500 orders/s beside other work, with one dealer best on 90% of orders. The ledger refused 37,588 instructions for a spent note,
+and about half of that dealer's repeated quotes were repeated again. After six refusals the client leaves a dealer out, so 66 of 100,000 orders had a wrong winner and 33 did not trade.
+The same workload passed on an idle machine. At 3,600 orders/s, an instrumented build showed that most repeated quotes had not asked for exclusive notes.
+
+**Cause.** The collision was a flag on the refused request, which the gateway drops at its expiry. The flag was read only when the dealer answered the next attempt.
+
+**Fix.** The gateway records the collision by order and dealer, for three attempt lifetimes of ledger time.
+
+**Wrong guess.** That splits were too slow or failed in chains. They took 0.7 to 1.4 s under overload, and none of the frequent ones failed.
+
+**Cost.** One small record for each refusal. A client can delay the use of a collision's exclusive notes by that time, instead of by one lifetime.
+
+**Test.** `refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired` had three second refusals without the fix.
