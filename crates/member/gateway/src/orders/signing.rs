@@ -64,7 +64,11 @@ impl Orders {
             (context.estimate_ledger_time_ms(), self.is_overloaded(context));
         let Some(open) = self.orders.get_mut(&nullifier) else { return };
         let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
-            return self.fail_order(context, nullifier, Failure::Expired);
+            // An unanswered attempt, such as one from before a restart, can still trade. A failure would revoke it.
+            return match open.history.unanswered_expiry_ms.saturating_sub(ledger_time_ms) {
+                0 => self.fail_order(context, nullifier, Failure::Expired),
+                remaining_ms => self.retry_order(context, nullifier, remaining_ms),
+            };
         };
         if !context.replicas.failures.is_exclusive(context.now_ms) {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);

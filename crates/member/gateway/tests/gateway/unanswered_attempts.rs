@@ -382,3 +382,19 @@ fn revoke_an_attempt_that_a_second_coordinator_has_refused_as_busy() {
 
     assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
 }
+
+#[test]
+fn trade_the_running_auction_of_an_order_whose_gateway_restarts_too_late_for_another() {
+    let mut fixture = Fixture::with_quote_timeout(3, 10_000).fund_members();
+    fixture.prices.remove(DEALERS[0]);
+    let order = NewOrder { lifetime_ms: Some(15_000), ..create_order("a", MILLION, Mode::Proven) };
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(4_500);
+
+    crash_and_restart_client(&mut fixture);
+    fixture.run_for(10_000);
+
+    assert_eq!(fixture.count_trades(), 1, "the restart has ended the auction");
+    let is_failed = |status: &&OrderStatus| matches!(status.state, OrderState::Failed { .. });
+    assert!(!fixture.list_order_statuses("a").iter().any(is_failed));
+}
