@@ -161,11 +161,18 @@ impl Auctioneer {
         {
             let deadline_ms = *tracked.revocation_deadline_ms.insert(context.now_ms + REVOCATION_WAIT_MS);
             tracked.no_match_ms = tracked.no_match_ms.max(deadline_ms);
-            if tracked.funding == FundingState::Confirmed {
-                tracked.funding = FundingState::Unchecked;
-            }
-            self.update_timer(context.now_ms, order_digest);
+            self.restart_funding_check(context.now_ms, order_digest);
         }
+    }
+
+    /// Checks the client's notes of an open auction again, until it closes.
+    fn restart_funding_check(&mut self, now_ms: u64, order_digest: &Digest) {
+        let tracked = self.book.get_mut(order_digest).expect("the auction is open");
+        tracked.may_be_revoked = true;
+        if tracked.funding == FundingState::Confirmed {
+            tracked.funding = FundingState::Unchecked;
+        }
+        self.update_timer(now_ms, order_digest);
     }
 
     pub fn record_repeat(
@@ -422,6 +429,17 @@ impl Auctioneer {
 
     pub fn handle_connect(&mut self, context: &Context, peer: PublicKey) {
         self.requests.handle_connect(context, &self.book, peer);
+        if !context.committee.is_gateway(&peer) {
+            return;
+        }
+        // A gateway that has restarted lacks the digests of its attempts, and cannot announce their revocations.
+        let own_auctions = self.book.list_waiting_auctions().filter(|tracked| {
+            tracked.get_state() == AuctionState::Collecting
+                && context.committee.find_client_gateway(tracked.get_order()) == Some(peer)
+        });
+        for order_digest in own_auctions.map(|tracked| tracked.entry.order_digest).collect::<Vec<_>>() {
+            self.restart_funding_check(context.now_ms, &order_digest);
+        }
     }
 
     pub fn handle_disconnect(&mut self, now_ms: u64, gateway: PublicKey) {

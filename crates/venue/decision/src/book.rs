@@ -82,6 +82,8 @@ pub(crate) struct TrackedAuction {
     pub funding: FundingState,
     /// Once the client has announced a revocation, the time before which its notes are not confirmed.
     pub revocation_deadline_ms: Option<u64>,
+    /// Whether the client may revoke its notes at any time, so that they are not confirmed while a response is awaited.
+    pub may_be_revoked: bool,
     /// Whether the client's gateway has called the order overdue, so that some members are likely to be faulty.
     pub is_overdue: bool,
     /// The coordinators to which this member relays the responses that it watches for.
@@ -128,6 +130,13 @@ impl TrackedAuction {
     pub fn is_awaiting(&self, dealer: &PublicKey) -> bool {
         let mask = compute_dealer_mask(self.get_order(), dealer) & self.wait.asked_dealers;
         !self.wait.has_ended && self.list_awaited_dealers(mask).next().is_some()
+    }
+
+    /// Returns whether the client's notes must be checked again, although they are unspent at `now_ms`.
+    pub fn is_awaiting_revocation(&self, now_ms: u64) -> bool {
+        let is_open =
+            self.state == AuctionState::Collecting && self.completed_ms.is_none() && !self.wait.has_ended;
+        self.revocation_deadline_ms > Some(now_ms) || (self.may_be_revoked && is_open)
     }
 
     /// Returns when the auction closes, or would have closed, without a winner.
@@ -223,6 +232,7 @@ impl Book {
                 no_match_reason: None,
                 funding: FundingState::Unchecked,
                 revocation_deadline_ms: None,
+                may_be_revoked: false,
                 is_overdue: false,
                 relay_recipients: MemberSet::default(),
                 excluded_dealers: 0,

@@ -142,7 +142,7 @@ impl FundingChecks {
             };
             let previous_state = tracked.funding;
             match update {
-                NoteUpdate::Unspent(_) if tracked.revocation_deadline_ms > Some(context.now_ms) => {
+                NoteUpdate::Unspent(_) if tracked.is_awaiting_revocation(context.now_ms) => {
                     self.queue.push(order_digest)
                 }
                 NoteUpdate::Unspent(_) => tracked.funding = FundingState::Confirmed,

@@ -152,6 +152,50 @@ fn refuse_no_match_of_a_client_that_cancels_during_its_auctions() {
     check_best_quote_wins(&mut fixture);
 }
 
+/// Returns a fixture in which order `a` has a quote, and an auction that stays open for 9.5 s more.
+fn start_long_auction() -> Fixture {
+    let mut fixture = Fixture::with_quote_timeout(4, 10_000).fund_members();
+    let order = create_slow_order(&mut fixture, "a", MILLION);
+    fixture.submit_order(&order).unwrap();
+    fixture.run_for(500);
+    fixture
+}
+
+#[test]
+fn refuse_no_match_of_a_client_that_cancels_after_a_restart() {
+    let mut fixture = start_long_auction();
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(3_000);
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(12_000);
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (0, 0));
+}
+
+#[test]
+fn refuse_no_match_of_a_client_that_cancels_in_a_halt_that_ends_before_its_auction() {
+    let mut fixture = start_long_auction();
+    fixture.committee.set_halted(true);
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(2_000);
+    fixture.committee.set_halted(false);
+    fixture.run_for(12_000);
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (0, 0));
+}
+
+#[test]
+fn trade_the_open_attempt_of_a_client_that_restarts_without_a_cancellation() {
+    let mut fixture = start_long_auction();
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(10_500);
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (1, 0));
+}
+
 #[test]
 fn trade_each_order_whose_request_reaches_its_dealer_after_a_change() {
     let mut fixture = Fixture::new_funded(5);
@@ -235,9 +279,13 @@ fn expire_the_refused_quote_of_a_dealer_that_wins_the_repeated_auction() {
     assert!(fixture.list_quote_states(DEALERS[1]).ends_with(&[QuoteState::Matched, QuoteState::Expired]));
 }
 
-#[test]
-fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
+/// Returns the number of refusals until a dealer's order and its quote on the same note have both traded.
+fn count_hedge_refusals(is_announcement_delivered: bool) -> usize {
     let mut fixture = Fixture::with_instruction_nodes(9).fund_members();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        is_announcement_delivered
+            || !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Revoking { .. }))
+    });
     fixture.deposit_notes(DEALERS[0], "USD", &[2 * MILLION]);
     // The test holds the gateway key of `dealer-2`, whose silence keeps the auction open after the first quote.
     let dealers = vec![parse_member(DEALERS[0]), parse_member("dealer-2")];
@@ -251,7 +299,18 @@ fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     fixture.wait_for_settlement("hedge", DEALERS[0]);
-    assert_eq!(fixture.count_refusals(), 0);
+    fixture.count_refusals()
+}
+
+#[test]
+fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
+    assert_eq!(count_hedge_refusals(true), 0);
+}
+
+#[test]
+#[should_panic(expected = "the refusal counts against the hedging dealer")]
+fn refuse_no_order_of_a_hedging_dealer_whose_coordinator_misses_its_announcement() {
+    assert_eq!(count_hedge_refusals(false), 0, "the refusal counts against the hedging dealer");
 }
 
 #[test]
@@ -303,6 +362,20 @@ fn refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds() {
     fixture.wait_for_settlement("b", DEALERS[1]);
 
     assert_eq!(fixture.count_refusals(), 1, "the refusal counts against the dealer");
+}
+
+#[test]
+#[should_panic(expected = "left: Some(\"dealer-0\")")]
+fn keep_the_best_quote_of_a_new_dealer_whose_split_takes_seconds() {
+    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+    super::spoil_quotes(&mut fixture, 1);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_until(|fixture| fixture.count_refusals() == 1);
+
+    let submissions = withhold_submissions(&mut fixture);
+    super::delay_stored_submissions(&mut fixture, &submissions, 3_500);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
 #[test]
