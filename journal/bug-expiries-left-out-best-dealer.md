@@ -12,6 +12,8 @@ as a last resort: when the deadline nears, or after six. The coordinator of an e
 
 The short attempt also let [a rival beat a late gateway](bug-rival-won-a-short-repeat.md).
 
-**Open.** A split that outlasts the quote timeout can still cause a second refusal, which leaves a dealer out of that order before its first trade.
+**Open.** A split that outlasts the quote timeout can still cause a second refusal, which leaves a dealer out of that order before its first trade, so a worse quote wins.
+[Waiting for the split failed](bug-slow-dealer-excluded.md). The client's gateway sees the same two refusals from a dealer whose notes never existed, which [may fail no more](bug-unfunded-first-quotes-unpenalized.md).
+`keep_the_best_quote_of_a_new_dealer_whose_split_takes_seconds` is expected to fail.
 
 **Tests.** `keep_the_shortest_lived_best_quote_if_a_rival_is_always_late` and `keep_the_best_quote_if_two_leaders_in_turn_delay_it_past_its_expiry`.

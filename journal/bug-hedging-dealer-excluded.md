@@ -12,6 +12,7 @@ ends without a match, and is repeated.
 
 **Cost.** Such an order takes a second longer, and each match of a member with open orders searches those.
 
-**Remains.** If the order is matched before that message arrives, its refusal still counts.
+**Remains.** If the order is matched before that message arrives, its refusal still counts. The venue and the other dealer then see the same as from a client that spends its notes to fail a match, [which must count](bug-cancellations-excluded-client.md).
+`refuse_no_order_of_a_hedging_dealer_whose_coordinator_misses_its_announcement` is expected to fail.
 
 **Test.** `refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note` in `spoiled_attempts/penalties.rs`.

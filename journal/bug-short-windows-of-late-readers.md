@@ -55,6 +55,10 @@ A gateway now polls a second node once no record has arrived for 150 ms, and mov
 - **Failed attempts:** with a fixed delay, the copies saturated a simulated link that records filled to about 80%, and the mean lag rose from 0.2 to 8.8 s. Scaling the delay by the latest audit's latency reacted too late: 4.5 s at 70%.
   It is now at least twice the latency of a large response, and no second poll starts during a backlog or after a timeout.
 - **Remaining cost:** at about 80% that link still falls seconds behind, and at 55% after a burst of four blocks. Without the second poll it did so at 80% after such a burst, and in one run of four at 70%.
+- **Measured later,** on a small network at 250 orders/s, with three random settlement nodes paused for 600 ms of each second. The two parties' gateways reported 4.9% of the trades over 300 ms apart before this change, and 1.8% and 0.6% in two runs after it.
+  The p99 fell from 582 ms to 313 and 213 ms. The machine was overloaded, and the two builds differ in other commits too. Runs on a link of 3.2 to 4.5 Mbit/s had lags of seconds with both builds, and were too noisy to compare.
+  On the simulated link, the lag after 7 s was 2.1 s instead of 0.1 s at 55% with a burst, and 10 s instead of 0.1 s at about 74% without one. The second poll stays, since any five nodes may stall and an operator can choose its link.
+  `keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link` is expected to fail.
 - **Tests:** `ledger-client::deliver_a_record_within_250_ms_although_the_polled_node_stalls`, `poll_one_node_while_records_keep_arriving` and `keep_up_with_records_that_fill_two_thirds_of_a_slow_link`.
 
 On `11e8acc`, `kill-everything` had 849 short rows and a replay at 5,000/s had 841, both without a wrong winner or a missing trade.

@@ -437,6 +437,26 @@ fn keep_up_with_records_that_fill_two_thirds_of_a_slow_link() {
 }
 
 #[test]
+#[should_panic(expected = "the copies of the second poll fill the link")]
+fn keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link() {
+    let deposits = create_deposits(1_800);
+    let mut fixture = create_following_fixture(0, &[]);
+    fixture.link_rate = Some(250);
+
+    for (index, block_deposits) in deposits.chunks(25).enumerate() {
+        for deposit in block_deposits {
+            fixture.committee.submit(deposit);
+        }
+        // Four blocks are certified together.
+        fixture.run_for(if (10..13).contains(&index) { 0 } else { 100 });
+    }
+    fixture.run_for(1_000);
+
+    let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+    assert_eq!(receipts.count(), deposits.len(), "the copies of the second poll fill the link");
+}
+
+#[test]
 fn locate_a_nullifier_no_later_than_a_correct_node() {
     for (seed, node_count) in (0..16).zip([16, 6].into_iter().cycle()) {
         let overstate_height = alter_reads(|result| {

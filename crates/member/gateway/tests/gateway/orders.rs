@@ -229,3 +229,25 @@ fn refuse_invalid_orders_and_unauthorized_calls() {
     let codes: Vec<_> = replies.into_iter().map(|(_, reply)| reply.unwrap_err().code).collect();
     assert_eq!(codes, [ErrorCode::Unauthorized; 3]);
 }
+
+#[test]
+#[should_panic(expected = "the first order holds the only note")]
+fn trade_a_short_lived_order_while_a_small_one_is_open_on_the_only_note() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.deposit_notes(DEALERS[1], "USD", &[MILLION; 4]);
+    fixture.submit_order(&create_order("buy", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("buy", DEALERS[1]);
+    // Each auction then lasts the quote timeout.
+    fixture.prices.remove(DEALERS[0]);
+
+    for (order_id, lifetime_ms) in [("first", None), ("second", Some(3_000))] {
+        let mut order = NewOrder { lifetime_ms, ..create_order(order_id, MILLION / 100, Mode::Proven) };
+        order.lines[0].side = vireo_protocol::Side::Sell;
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(20);
+    }
+    fixture.run_for(5_000);
+
+    assert!(fixture.count_trades() > 1, "the first order has not traded");
+    assert_eq!(fixture.count_trades(), 3, "the first order holds the only note");
+}
