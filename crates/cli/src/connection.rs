@@ -86,7 +86,9 @@ pub struct NetworkFiles {
 
 impl NetworkFiles {
     pub fn load_market(&self) -> Result<Market> {
-        vireo_ceremony::read_latest_market(&self.layout, &self.endpoints)
+        let market = vireo_ceremony::read_latest_market(&self.layout, &self.endpoints)?;
+        vireo_market_sync::check_committed_updates(&market, &self.configuration)?;
+        Ok(market)
     }
 
     pub fn get_member(&self, id: &MemberId) -> Result<&MemberEndpoint> {

@@ -115,6 +115,7 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     let (mut configuration, market) =
         (genesis.load_configuration()?, vireo_market_sync::read_market(&market)?);
     let disclosure = read_disclosure_file(&file, &mut configuration)?;
+    vireo_market_sync::check_committed_updates(&market, &configuration)?;
     let trade = disclosure.verify(&configuration, &market).map_err(|error| {
         let advice = match &error {
             DisclosureError::Receipt(error) => describe_missing_changes(&file, error),

@@ -1,15 +1,15 @@
 //! Daily prices, corrections and the calendar, on real processes.
 
-use std::{fs, io::Write, process::Command, time::Duration};
+use std::{fs, io::Write, path::Path, process::Command, time::Duration};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use vireo_commands::change::{ChangeFile, write_change_file};
 use vireo_harness::{
     network::Profile,
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
 use vireo_ledger_client::SubmissionOutcome;
-use vireo_market::{Instrument, Market, MarketChange, MarketUpdate};
+use vireo_market::{Instrument, Market, MarketChange, MarketUpdate, ScheduledRoll};
 use vireo_market_sync::{MarketStore, Publisher, UpdatesFile, read_market};
 use vireo_protocol::{ChangeAction, SignedChange, Submission};
 use vireo_prover::testing::{create_market_spec, derive_test_keys};
@@ -106,6 +106,63 @@ fn stop_a_gateway_that_cannot_save_a_publication() {
     test.network.restart_node(CLIENT_GATEWAY).unwrap();
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
     assert_eq!(buy_bond(&test, "outside", 1)["status"], "no_trade");
+}
+
+fn edit_json_file(path: &Path, edit_content: impl FnOnce(&mut Value)) {
+    let mut content = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    edit_content(&mut content);
+    fs::write(path, content.to_string()).unwrap();
+}
+
+#[test]
+fn refuse_a_saved_roll_whose_time_is_damaged() {
+    let (directory, market) = (TestDirectory::new(), Market::try_from(create_market_spec()).unwrap());
+    let mut file = UpdatesFile::in_directory(directory.get_root());
+    let rolled = market.clone().replay_history(&[], &[ScheduledRoll { update_count: 0, ledger_time_ms: 4 }]);
+    file.save_market(&rolled).unwrap();
+    assert_eq!(file.update_market(market.clone()).unwrap().history, rolled.history);
+
+    edit_json_file(&directory.get_path("market-updates.json"), |content| {
+        content["scheduled_rolls"][0]["ledger_time_ms"] = json!(6);
+    });
+
+    let error = file.update_market(market).map(drop).unwrap_err().to_string();
+    assert!(error.contains("its checksum does not match"), "{error}");
+}
+
+#[test]
+fn refuse_a_saved_update_that_differs_from_the_one_on_the_ledger() {
+    const EXPECTED_ERROR: &str = "market update 1 in market-updates.json is not the one on the ledger";
+    let test = start_sandbox(0);
+    let layout = test.network.get_layout();
+    test.apply_change("change-calendar --add-holidays 2027-01-18");
+    let node_file = layout.get_data_directory(CLIENT_GATEWAY).join("market-updates.json");
+    let has_holiday = || fs::read_to_string(&node_file).is_ok_and(|text| text.contains("2027-01-18"));
+    wait_until(has_holiday);
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    // The result has no checksum, like the file of an earlier release.
+    let alter_file = |path: &Path| {
+        edit_json_file(path, |content| {
+            content["updates"][0]["update"]["changes"][0]["add_holiday"] = json!("2027-01-19");
+            content["checksum"] = Value::Null;
+        })
+    };
+    alter_file(&node_file);
+
+    test.network.restart_node(CLIENT_GATEWAY).unwrap();
+
+    wait_until(|| test.network.check_processes().is_err());
+    let log = fs::read_to_string(layout.get_log_file(CLIENT_GATEWAY)).unwrap();
+    assert!(log.contains(EXPECTED_ERROR), "{log}");
+    fs::remove_file(&node_file).unwrap();
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    test.network.restart_node(CLIENT_GATEWAY).unwrap();
+    wait_until(has_holiday);
+
+    // A directory without nodes has no second copy to compare with.
+    fs::rename(test.get_path("net/nodes"), test.get_path("nodes")).unwrap();
+    alter_file(&test.get_path("net/market-updates.json"));
+    test.check_error("market prices", 1, EXPECTED_ERROR);
 }
 
 #[test]

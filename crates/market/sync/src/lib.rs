@@ -16,4 +16,4 @@ pub use joining::Joining;
 pub use market::{MarketCore, MarketFollower, list_market_holders};
 pub use messages::{MarketMessage, compute_reservation_digest};
 pub use publisher::{Delivery, Publisher};
-pub use store::{MarketStore, UpdatesFile, read_market};
+pub use store::{MarketStore, UpdatesFile, check_committed_updates, read_market};

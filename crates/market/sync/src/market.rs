@@ -13,8 +13,8 @@ use vireo_protocol::{
 use vireo_runtime::{Core, Effects, Input};
 
 use crate::{
-    MarketMessage, MarketStore, header_reader::HeaderReader, messages::compute_reservation_digest,
-    price_check::PriceCheck,
+    MarketMessage, MarketStore, check_committed_updates, header_reader::HeaderReader,
+    messages::compute_reservation_digest, price_check::PriceCheck,
 };
 
 /// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
@@ -358,6 +358,7 @@ impl<C: MarketCore> MarketFollower<C> {
         if std::mem::replace(&mut self.change_count, change_count) == change_count {
             return;
         }
+        check_committed_updates(&self.market, configuration).unwrap_or_else(|error| panic!("{error}"));
         outbox.peer_addresses.extend(self.market.history.gateway_addresses.clone());
         // A decision node that has lost its slot would get no answer.
         let has_lost_slot =

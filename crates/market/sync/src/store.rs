@@ -7,10 +7,15 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use vireo_market::{CommittedUpdate, Market, MarketUpdate, PricePublication, ScheduledRoll};
+use vireo_crypto::{Digest, hash};
+use vireo_market::{
+    CommittedUpdate, Market, MarketUpdate, PricePublication, ScheduledRoll, list_market_commitments,
+};
+use vireo_protocol::Configuration;
 use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
 
 const UPDATES_FILE: &str = "market-updates.json";
+const RECOVERY_ADVICE: &str = "delete the file, and then restart its node or run `vireo market fetch`";
 
 pub trait MarketStore {
     /// Returns once a restart would recover `market`.
@@ -28,6 +33,15 @@ struct Content {
     publication: Option<Arc<PricePublication>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     staged_updates: Vec<MarketUpdate>,
+    /// From [`compute_checksum`]. An earlier release wrote none.
+    #[serde(default)]
+    checksum: Option<Digest>,
+}
+
+/// The publication and the staged updates need none, since each is verified before it is applied.
+fn compute_checksum(updates: &[CommittedUpdate], rolls: &[ScheduledRoll]) -> Digest {
+    let rolls = Vec::from_iter(rolls.iter().map(|roll| (roll.update_count, roll.ledger_time_ms)));
+    hash("vireo/market-updates-file", &(updates, rolls))
 }
 
 /// The updates and scheduled rolls since the start of the network, and the latest price publication. A market file itself is never written again.
@@ -55,8 +69,12 @@ impl UpdatesFile {
         if !self.0.exists() {
             return Ok(market);
         }
-        let (Content { updates, scheduled_rolls, publication, staged_updates, .. }, path) =
+        let (Content { updates, scheduled_rolls, publication, staged_updates, checksum, .. }, path) =
             (read_secret_json(&self.0)?, self.0.display());
+        ensure!(
+            checksum.is_none_or(|checksum| checksum == compute_checksum(&updates, &scheduled_rolls)),
+            "{path} is damaged: its checksum does not match; {RECOVERY_ADVICE}"
+        );
         ensure!(
             updates.iter().zip(&market.history.updates).all(|(saved, applied)| saved == applied),
             "{path} holds the updates of another market"
@@ -78,6 +96,7 @@ impl MarketStore for UpdatesFile {
             scheduled_rolls: market.history.scheduled_rolls.clone(),
             publication: market.history.publication.clone(),
             staged_updates: market.history.staged_updates.clone(),
+            checksum: Some(compute_checksum(&market.history.updates, &market.history.scheduled_rolls)),
         };
         Ok(write_secret_json(&self.0, &content)?)
     }
@@ -86,4 +105,18 @@ impl MarketStore for UpdatesFile {
 /// Reads a market file, and applies the [`UpdatesFile`] beside it.
 pub fn read_market(market_file: &Path) -> anyhow::Result<Market> {
     UpdatesFile(market_file.with_file_name(UPDATES_FILE)).update_market(read_json(market_file)?)
+}
+
+/// Fails if an update of `market` differs from the one that `configuration` commits to.
+pub fn check_committed_updates(market: &Market, configuration: &Configuration) -> anyhow::Result<()> {
+    let commitments = list_market_commitments(configuration);
+    for (index, (saved, commitment)) in market.history.updates.iter().zip(commitments).enumerate() {
+        ensure!(
+            (saved.update.compute_digest(), saved.ledger_time_ms) == commitment,
+            "market update {} in {UPDATES_FILE} is not the one on the ledger, so that file is damaged or of another \
+             network; {RECOVERY_ADVICE}",
+            index + 1
+        );
+    }
+    Ok(())
 }
