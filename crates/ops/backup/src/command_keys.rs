@@ -6,6 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustls::pki_types::PrivateKeyDer;
 use serde::Deserialize;
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_runtime::{NodeConfig, read_key_file, read_secret_json};
@@ -39,9 +40,11 @@ fn list_authorized_keys(config: &NodeConfig) -> Result<HashSet<PublicKey>> {
 }
 
 /// A TLS key often has the same extension as a command key.
-fn is_pem_file(path: &Path) -> Result<bool> {
-    let content = Zeroizing::new(fs::read_to_string(path).map_err(BackupError::from_io(path))?);
-    Ok(content.contains("-----BEGIN "))
+fn is_tls_key_file(path: &Path) -> Result<bool> {
+    const PEM_PREFIX: &[u8] = b"-----BEGIN ";
+    let content = Zeroizing::new(fs::read(path).map_err(BackupError::from_io(path))?);
+    Ok(content.windows(PEM_PREFIX.len()).any(|window| window == PEM_PREFIX)
+        || PrivateKeyDer::try_from(&content[..]).is_ok())
 }
 
 /// Returns the name within a key backup, and the path, of each key file that may call the node.
@@ -55,7 +58,7 @@ pub(crate) fn list_command_keys(config: &NodeConfig) -> Result<Vec<(String, Path
     for entry in entries.map_err(BackupError::from_io(&directory))? {
         let path = entry.path();
         if path.extension().is_some_and(|extension| extension == "key")
-            && !is_pem_file(&path)?
+            && !is_tls_key_file(&path)?
             && authorized_keys.contains(&SigningKey::from_secret(&read_key_file(&path)?).get_public_key())
         {
             files.push((format!("{KEYS_DIRECTORY}/{}", entry.file_name().display()), path));

@@ -186,7 +186,8 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
         key_paths: key_paths.collect(),
         files: Vec::new(),
     };
-    if tables_directory.is_dir() {
+    // The listing of a link without a target fails.
+    if tables_directory.is_dir() || tables_directory.is_symlink() {
         copier.copy_tables(&tables_directory)?;
         check_tables(&copier.destination, &source)?;
     }

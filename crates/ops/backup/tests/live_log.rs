@@ -116,6 +116,20 @@ fn copy_a_linked_segment_and_refuse_a_link_without_a_target() {
 }
 
 #[test]
+fn refuse_a_link_to_tables_that_has_no_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_config(directory.path());
+    drop(open_log(&config.data_directory));
+    std::fs::create_dir(config.data_directory.join("ledger")).unwrap();
+    create_backup(&config, &directory.path().join("first")).unwrap();
+    symlink(directory.path().join("unmounted"), config.data_directory.join("ledger/tables")).unwrap();
+
+    let result = create_backup(&config, &directory.path().join("second"));
+
+    assert!(matches!(result, Err(BackupError::Io { path, .. }) if path.ends_with("ledger/tables")));
+}
+
+#[test]
 fn copy_the_log_before_the_archive_that_receives_its_pruned_entries() {
     let directory = tempfile::tempdir().unwrap();
     let config = create_config(directory.path());
@@ -169,6 +183,27 @@ fn export_a_command_key_beside_a_pem_file_but_not_beside_a_damaged_key() {
 
     assert_eq!(fields, ["key_file", "command keys"]);
     std::fs::write(get_path("keys/operator.key"), "03").unwrap();
+    assert!(export_keys(&config, &secret, &get_path("second.keys")).is_err());
+}
+
+#[test]
+fn export_a_command_key_beside_a_der_file_but_not_beside_a_key_with_a_flipped_bit() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut config, secret) = (create_config(directory.path()), Secret::from_bytes([3; 32]));
+    config.operator_key = Some(vireo_crypto::SigningKey::from_secret(&secret).get_public_key());
+    let get_path = |name| directory.path().join(name);
+    std::fs::create_dir(get_path("keys")).unwrap();
+    write_key_file(get_path("keys/operator.key"), &secret).unwrap();
+    // An Ed25519 key in PKCS #8.
+    let prefix = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+    std::fs::write(get_path("keys/tls.key"), [&prefix[..], &[0xff; 32]].concat()).unwrap();
+
+    let fields = export_keys(&config, &secret, &get_path("first.keys")).unwrap();
+
+    assert_eq!(fields, ["key_file", "command keys"]);
+    let mut content = std::fs::read(get_path("keys/operator.key")).unwrap();
+    content[1] ^= 0x80;
+    std::fs::write(get_path("keys/operator.key"), content).unwrap();
     assert!(export_keys(&config, &secret, &get_path("second.keys")).is_err());
 }
 
