@@ -3,6 +3,7 @@
 mod support;
 
 use std::{
+    fs,
     io::{ErrorKind, Read, Write},
     net::TcpStream,
     thread,
@@ -115,12 +116,32 @@ fn open_connections(address: &str, count: usize, bytes: &str) -> Vec<TcpStream> 
         .collect()
 }
 
-fn limit_gateway_memory(directory: &TestDirectory) {
+fn limit_gateway(directory: &TestDirectory, resource: Resource, maximum: u64) {
     let status = directory.run_vireo("network status --directory net");
     let row = status.lines().find(|row| row.starts_with(GATEWAY)).unwrap();
     let process_id = Pid::from_raw(row.split_whitespace().nth(2).unwrap().parse().unwrap()).unwrap();
-    let limit = Rlimit { current: Some(MAX_MEMORY_BYTES), maximum: Some(MAX_MEMORY_BYTES) };
-    prlimit(Some(process_id), Resource::Data, limit).unwrap();
+    prlimit(Some(process_id), resource, Rlimit { current: Some(maximum), maximum: Some(maximum) }).unwrap();
+}
+
+#[test]
+fn save_a_publication_while_idle_connections_exceed_the_limit_on_open_files() {
+    const MAX_FILE_COUNT: usize = 512;
+    let directory = TestDirectory::new();
+    directory.create_network(&create_sandbox_spec(Profile::Small));
+    let test = directory.start_network();
+    let layout = test.network.get_layout();
+    limit_gateway(&test, Resource::Nofile, MAX_FILE_COUNT as u64);
+    let _connections = open_connections(&Member::load(&test, "client-1").rest_address, MAX_FILE_COUNT, "");
+    let read_file = |path| fs::read_to_string(path).unwrap_or_default();
+    wait_until(|| read_file(layout.get_log_file(GATEWAY)).contains("cannot accept a connection"));
+
+    fs::write(test.get_path("prices.csv"), "instrument_id,reference_price\nEURUSD,1.1001\n").unwrap();
+    test.run_vireo("market publish-prices --prices prices.csv");
+
+    wait_until(|| {
+        test.network.check_processes().unwrap();
+        read_file(layout.get_data_directory(GATEWAY).join("market-updates.json")).contains("publication")
+    });
 }
 
 #[test]
@@ -131,7 +152,7 @@ fn serve_a_member_despite_incomplete_bodies_idle_connections_and_unread_response
     directory.create_network(&create_sandbox_spec(Profile::Small));
     let test = directory.start_network();
     test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
-    limit_gateway_memory(&test);
+    limit_gateway(&test, Resource::Data, MAX_MEMORY_BYTES);
     let [faulty, honest] = ["client-1", "client-2"].map(|id| Member::load(&test, id));
     assert_eq!(faulty.rest_address, honest.rest_address);
     let upgrade = "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\

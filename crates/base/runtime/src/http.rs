@@ -64,7 +64,7 @@ async fn accept_connections(listener: TcpListener, router: Router) {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, _)) = vireo_transport::accept_socket(&listener).await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };

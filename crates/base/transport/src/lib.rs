@@ -20,5 +20,5 @@ mod tls;
 pub use config::{AddressBook, EndpointConfig, PeerQuota, derive_anonymous_key};
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
 pub use local::LocalPeer;
-pub use socket::bind_listener;
+pub use socket::{accept_socket, bind_listener};
 pub use tls::TlsIdentity;

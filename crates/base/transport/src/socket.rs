@@ -1,7 +1,8 @@
 //! Establishes connections: the listener and the dialer.
 
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsRawFd, sync::Arc, time::Duration};
 
+use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -41,6 +42,19 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Accepts a connection, but closes it and fails if it has one of the last eighth of the allowed file descriptors.
+///
+/// The kernel assigns the lowest free one, so those stay free for files: a node ends if it cannot write one. Cancel safe.
+pub async fn accept_socket(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    let (socket, address) = listener.accept().await?;
+    match getrlimit(Resource::Nofile).current {
+        Some(limit) if socket.as_raw_fd() as u64 >= limit - limit / 8 => {
+            Err(io::Error::other(format!("the process is near its limit of {limit} open files")))
+        }
+        _ => Ok((socket, address)),
+    }
+}
+
 fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
     let options = SockRef::from(&socket);
     options.set_tcp_nodelay(true)?;
@@ -55,7 +69,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
     let mut handshakes = VecDeque::<JoinHandle<()>>::new();
     loop {
         rate_limiter.acquire(1).await;
-        let (socket, address) = match listener.accept().await {
+        let (socket, address) = match accept_socket(&listener).await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

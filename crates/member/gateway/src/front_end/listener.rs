@@ -69,7 +69,7 @@ impl Listener {
                     Ok(accepted) => return accepted,
                     Err(error) => tracing::debug!(%error, "a handshake failed"),
                 },
-                result = self.socket.accept() => match result {
+                result = vireo_transport::accept_socket(&self.socket) => match result {
                     Ok((stream, address)) => self.start_handshake(stream, address),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
