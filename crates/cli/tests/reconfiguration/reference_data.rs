@@ -144,7 +144,7 @@ fn refuse_a_saved_update_that_differs_from_the_one_on_the_ledger() {
     let alter_file = |path: &Path| {
         edit_json_file(path, |content| {
             content["updates"][0]["update"]["changes"][0]["add_holiday"] = json!("2027-01-19");
-            content["checksum"] = Value::Null;
+            content.as_object_mut().unwrap().remove("checksum");
         })
     };
     alter_file(&node_file);
