@@ -43,6 +43,8 @@ struct ReceivedRequest {
     state: Option<QuoteState>,
     /// Without prices for a decline.
     offer: PriceOffer,
+    /// The expiry of `offer` on the local clock, which also runs while the ledger is halted.
+    local_expiry_ms: u64,
     /// The `lifetime_ms` that the dealer stated with the prices of `offer`.
     stated_lifetime_ms: Option<u64>,
     /// Whether an attempt of the client's order has been answered with `offer`.
@@ -102,9 +104,9 @@ impl ReceivedRequest {
     fn send_answer(&self, context: &mut Context, (relay, request_id): (PublicKey, Digest)) {
         let tag_digest = self.request.tag_digest;
         let offer = match self.state {
-            Some(QuoteState::Sent) => {
-                is_relay_trusted(context, self.pair.0, &relay).then(|| self.offer.clone())
-            }
+            Some(QuoteState::Sent) => (context.now_ms < self.local_expiry_ms
+                && is_relay_trusted(context, self.pair.0, &relay))
+            .then(|| self.offer.clone()),
             Some(QuoteState::Declined(_) | QuoteState::Matched) => None,
             None if context.now_ms < self.late_ms => {
                 let content = PriceContent::Pending {
@@ -172,9 +174,10 @@ impl Prices {
                 .or_else(|| find_stop_reason(context, dealer))
                 .or_else(|| find_broken_limit(limits, &lines, &prices));
             let lifetime_ms = (lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min())
-                .unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS);
-            received.offer =
-                PriceOffer { prices, expiry_ms: ledger_time_ms + lifetime_ms.min(MAX_PRICE_LIFETIME_MS) };
+                .unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS)
+                .min(MAX_PRICE_LIFETIME_MS);
+            received.offer = PriceOffer { prices, expiry_ms: ledger_time_ms + lifetime_ms };
+            received.local_expiry_ms = context.now_ms + lifetime_ms;
             received.state = Some(match reason {
                 Some(reason) => QuoteState::Declined(reason),
                 None if context.now_ms >= received.late_ms => QuoteState::Late,
@@ -192,18 +195,19 @@ impl Prices {
         Ok(received.state.map(Reply::Quote))
     }
 
-    /// Returns the id of the sent price whose order and terms are those of `order`.
-    pub fn find_price(&self, dealer: AccountIndex, order: &Request) -> Option<Digest> {
+    /// Returns the id of the sent price whose order and terms are those of `order`, unless it has expired by `now_ms`.
+    pub fn find_price(&self, now_ms: u64, dealer: AccountIndex, order: &Request) -> Option<Digest> {
         let (authorization, terms) = (&order.authorization.body, &order.terms);
         let request_id = *self
             .request_ids
             .get(&(dealer, authorization.client))?
             .get(&authorization.compute_tag_digest())?;
-        let ReceivedRequest { request, state, .. } = &self.requests[&request_id];
+        let ReceivedRequest { request, state, local_expiry_ms, .. } = &self.requests[&request_id];
         let lines = authorization.lines.iter().map(|line| line.assets.side).zip(&terms.lines);
         let has_equal_terms = request.settlement_date == terms.settlement_date
             && lines.eq(request.lines.iter().map(|(side, line)| (*side, line)));
-        (has_equal_terms && *state == Some(QuoteState::Sent)).then_some(request_id)
+        (has_equal_terms && *state == Some(QuoteState::Sent) && now_ms < *local_expiry_ms)
+            .then_some(request_id)
     }
 
     pub fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
@@ -364,6 +368,7 @@ impl Dealers {
                 relays: [relay].into(),
                 state: None,
                 offer,
+                local_expiry_ms: 0,
                 stated_lifetime_ms: None,
                 is_accepted: false,
                 late_ms: now_ms + context.market.quote_timeout_ms + EVENT_DELAY_MS,
@@ -384,10 +389,13 @@ impl Dealers {
         dealer: AccountIndex,
     ) -> bool {
         let open = self.requests.get_mut(&digest).expect("the request is open");
-        let Some(request_id) = self.prices.find_price(dealer, &open.request) else { return false };
+        let Some(request_id) = self.prices.find_price(context.now_ms, dealer, &open.request) else {
+            return false;
+        };
         let received = self.prices.requests.get_mut(&request_id).expect("the price was just found");
         let PriceOffer { prices, expiry_ms } = received.offer.clone();
-        let lifetime_ms = expiry_ms.saturating_sub(context.estimate_ledger_time_ms());
+        let lifetime_ms = (expiry_ms.saturating_sub(context.estimate_ledger_time_ms()))
+            .min(received.local_expiry_ms - context.now_ms);
         if lifetime_ms < ACCEPTANCE_MARGIN_MS / 2 {
             return false;
         }
@@ -425,7 +433,11 @@ impl Dealers {
         request: &Request,
     ) -> bool {
         let pair = (dealer, request.authorization.body.client);
-        match self.prices.find_price(dealer, request).map(|id| self.prices.requests[&id].is_accepted) {
+        match self
+            .prices
+            .find_price(context.now_ms, dealer, request)
+            .map(|id| self.prices.requests[&id].is_accepted)
+        {
             Some(false) => !self.client_limits.is_excluded(context.now_ms, pair),
             Some(true) => self.client_limits.is_admitted(context, pair, request.authorization.body.expiry_ms),
             None => {

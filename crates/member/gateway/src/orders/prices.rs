@@ -53,6 +53,8 @@ struct AskedDealer {
     /// The local time at which the quote timeout ends for the relay of `answer`. A faulty earlier relay has delayed the
     /// other dealers as much, so a wait until then makes the offer no older than a wait without that fault.
     timeout_ms: u64,
+    /// The expiry of the offer on the local clock, which also runs while the ledger is halted.
+    local_expiry_ms: u64,
 }
 
 struct OwnRequest {
@@ -102,10 +104,10 @@ fn list_relays(context: &mut Context, account: AccountIndex) -> Vec<DecisionNode
     (0..RELAY_COUNT).rev().filter_map(select_relay).collect()
 }
 
-fn compute_validity_ms(context: &Context, offer: &PriceOffer) -> u64 {
-    let remaining_ms =
-        offer.expiry_ms.saturating_sub(context.estimate_ledger_time_ms() + ACCEPTANCE_MARGIN_MS);
-    remaining_ms.min(MAX_PRICE_LIFETIME_MS)
+fn compute_validity_ms(context: &Context, dealer: &AskedDealer, offer: &PriceOffer) -> u64 {
+    let remaining_ms = (offer.expiry_ms.saturating_sub(context.estimate_ledger_time_ms()))
+        .min(dealer.local_expiry_ms.saturating_sub(context.now_ms));
+    remaining_ms.saturating_sub(ACCEPTANCE_MARGIN_MS).min(MAX_PRICE_LIFETIME_MS)
 }
 
 /// Returns `order` with a limit that no control refuses on each line, since a price request needs no collar.
@@ -150,7 +152,13 @@ impl OwnRequest {
             .filter_map(|account| {
                 Some((
                     market.get_member_by_account(&account)?.id.clone(),
-                    AskedDealer { account, answer: None, pending_until_ms: None, timeout_ms: 0 },
+                    AskedDealer {
+                        account,
+                        answer: None,
+                        pending_until_ms: None,
+                        timeout_ms: 0,
+                        local_expiry_ms: 0,
+                    },
                 ))
             })
             .collect();
@@ -180,7 +188,7 @@ impl OwnRequest {
         let end_ms = unanswered_dealers.filter_map(|dealer| dealer.pending_until_ms).max().unwrap_or(0);
         let max_waits_ms = self.dealers.iter().filter_map(|(id, dealer)| {
             let spare_ms =
-                compute_validity_ms(context, self.find_offer(id)?.1).saturating_sub(MIN_VALIDITY_MS);
+                compute_validity_ms(context, dealer, self.find_offer(id)?.1).saturating_sub(MIN_VALIDITY_MS);
             Some(spare_ms.max(dealer.timeout_ms.saturating_sub(context.now_ms)))
         });
         max_waits_ms.fold(
@@ -223,7 +231,7 @@ impl OwnRequest {
             Some((_, Some(offer))) => PriceAnswer::Quoted {
                 quote_id: self.compute_quote_id(id, offer),
                 prices: offer.prices.clone(),
-                valid_for_ms: compute_validity_ms(context, offer),
+                valid_for_ms: compute_validity_ms(context, dealer, offer),
             },
         };
         let answers =
@@ -333,6 +341,9 @@ impl PriceRequests {
         let is_valid =
             |offer: &PriceOffer| offer.prices.len() == own.request.lines.len() && !offer.prices.contains(&0);
         dealer.answer = Some((relay.venue, offer.clone().filter(is_valid)));
+        let expiry_ms = offer.as_ref().map_or(0, |offer| offer.expiry_ms);
+        dealer.local_expiry_ms =
+            context.now_ms.saturating_add(expiry_ms.saturating_sub(context.estimate_ledger_time_ms()));
         dealer.timeout_ms = (own.used_relays.iter().find(|(node, _)| *node == relay))
             .map_or(0, |(_, sent_ms)| sent_ms + context.market.quote_timeout_ms);
         self.queues.entry(account).or_default().awaited_answer_count -= 1;
@@ -454,7 +465,7 @@ impl Orders {
             ));
         }
         let order = own.create_acceptance(&dealer, offer);
-        if compute_validity_ms(context, offer) == 0
+        if compute_validity_ms(context, &own.dealers[&dealer], offer) == 0
             && self.check_order(context, account, &order)? == Some(Reply::OrderChecked { is_new: true })
         {
             return Err(ApiError::new(

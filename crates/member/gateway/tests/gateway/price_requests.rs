@@ -105,6 +105,56 @@ fn release_the_dealer_when_its_price_expires() {
 }
 
 #[test]
+fn release_the_dealer_when_its_price_expires_during_a_halt() {
+    for (halt_ms, is_client_restarted, expected_count) in
+        [(2_000, false, 1), (25_000, false, 0), (25_000, true, 0)]
+    {
+        let mut fixture = Fixture::new_funded(3);
+        request_prices(&mut fixture, "a");
+        fixture.prices.clear();
+        fixture.committee.set_halted(true);
+        fixture.run_for(halt_ms);
+        fixture.committee.set_halted(false);
+        if is_client_restarted {
+            fixture.simulation.restart_node(get_gateway(CLIENT));
+        }
+        fixture.run_for(300);
+
+        let quote_count = count_quotes(&request_prices(&mut fixture, "a"));
+        // An ordinary order with the same id omits the client's own check of the expiry.
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+        fixture.wait_for_state("a", OrderStatus::is_final);
+        assert_eq!(
+            (quote_count, fixture.count_trades()),
+            (2 * expected_count, expected_count),
+            "halt_ms {halt_ms}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the quote has traded after its lifetime")]
+fn trade_no_signed_quote_whose_lifetime_ends_during_a_halt() {
+    let mut fixture = Fixture::new_funded(3);
+    for dealer in DEALERS {
+        let limits = DealerLimits { quote_lifetime_ms: Some(3_000), ..Default::default() };
+        fixture.send_call(dealer, Call::SetDealerLimits { member: parse_member(dealer), limits }).unwrap();
+    }
+    fixture.committee.set_halted(true);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
+    fixture.prices.clear();
+    fixture.run_for(5_000);
+    assert_eq!(fixture.count_trades(), 0);
+
+    fixture.committee.set_halted(false);
+
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    assert_eq!(fixture.count_trades(), 0, "the quote has traded after its lifetime");
+}
+
+#[test]
 fn apply_a_price_to_no_other_quantity_or_order() {
     let mut fixture = Fixture::new_funded(4);
     request_prices(&mut fixture, "a");
