@@ -10,18 +10,21 @@
 
 **Test.** `refuse_ids_that_a_spreadsheet_reads_as_times_formulas_or_formatted_numbers`.
 
-## Other languages
+## Other languages and encodings
 
-**Found by** a model review, as a suspicion. A test of the reader showed that it accepted `01. Mrz` and `01-févr`, so an id such as `1-3` could trade again under such a name. No spreadsheet was run, and the spellings are from a model's memory.
+**Found by** a model review, as a suspicion, and by an independent model tester of the clients, on real processes. `1-3` traded again as `1月3日`, which LibreOffice saves, and as `01. Mrz`.
+So did `Zürich-1` as `ZÃ¼rich-1`, and `注文-1` as `??-1`. The other languages' spellings are from a model's memory.
 
-**Cause.** The check knew English months only.
+**Cause.** The check accepted `1-3`, since it expected to recognize the result, but knew English months only. It knew nothing of encodings.
 
-**Fix.** It knows the abbreviations of the languages that the manual lists, in the letter case that spreadsheets write, and dates such as `1月3日`.
+**First attempt.** It learnt the months of the languages that the manual lists, in the letter case that spreadsheets write. That spared programs which number their orders `1-3`, but left every other language.
 
-**Rejected.** Refusing the original `1-3` would cover every language, but also stop the files of programs that number their orders so and use no spreadsheet. Taking any word beside a number for a month would refuse `1-buy`.
+**Fix.** It also refuses the originals: a month's number with a day or a year, and a number with a trailing minus. The list stays for the files that an earlier release has submitted.
+An id with `?` or U+FFFD is refused, and so is one whose Windows-1252 bytes are UTF-8.
 
-**Open.** A date in another language is accepted. `refuse_an_id_that_is_rewritten_as_a_date_in_an_unlisted_language` is expected to fail.
+**Open.** Other code pages give other text, as do originals with a month's name in an unlisted language. Testing more code pages would refuse real ids whose bytes happen to be UTF-8, and refusing all non-ASCII ids would stop
+the files that are read correctly. Neither was built. `refuse_an_id_that_was_read_as_windows_1251` is expected to fail.
 
-**Cost.** An id such as `out-1` or `set-27` is refused. `OUT-1` is not.
+**Cost.** Ids such as `1-3`, `out-1` and `why?` are refused even if no spreadsheet touches the file. `OUT-1` and `1001-1` are not.
 
-**Test.** `refuse_ids_that_a_localized_spreadsheet_has_rewritten_as_dates`.
+**Tests.** `refuse_ids_that_a_localized_spreadsheet_has_rewritten_as_dates`, `refuse_ids_that_a_spreadsheet_of_any_language_would_rewrite` and `refuse_ids_that_another_encoding_has_altered`.

@@ -308,6 +308,7 @@ mod tests {
             ("US91282CLF67,buy", "US0378331005,buy", 2, Some(3), "not listed"),
             ("99-16+", "99-32", 2, Some(6), "expected 32nds"),
             ("99-16+", "99'080", 2, Some(6), "write 32nds with a hyphen"),
+            ("99-16+", "\"99,015,625\"", 2, Some(6), "no thousands separator"),
             ("99-16+", "99 162", 2, Some(6), "write 32nds with a hyphen"),
             ("1.0825", "\"1,082\"", 3, Some(6), "ambiguous"),
             ("5000,,,proven\n", "50", 4, Some(6), "truncated"),

@@ -1,5 +1,7 @@
 //! Recognizes ids that do not survive a spreadsheet. An altered id is a new id, so its order would trade again.
 
+use std::ops::RangeInclusive;
+
 use icu_normalizer::ComposingNormalizer;
 use vireo_market::is_scientific_notation;
 
@@ -50,7 +52,7 @@ impl Table {
 
 fn find_alteration(id: &str) -> Option<&'static str> {
     let unsigned = id.strip_prefix('-').unwrap_or(id);
-    let number = unsigned.trim_matches(NUMBER_AFFIXES);
+    let number = unsigned.strip_suffix('-').unwrap_or(unsigned).trim_matches(NUMBER_AFFIXES);
     let number_parts: Vec<_> = number.split(['.', ',']).collect();
     let is_number = number_parts.iter().all(|part| is_digits(part))
         && (number_parts.len() <= 2 || number_parts[1].len() == 3);
@@ -60,7 +62,7 @@ fn find_alteration(id: &str) -> Option<&'static str> {
             .any(|mark| rewrite_number(number, mark).is_some());
     if is_scientific_notation(id) {
         Some("a spreadsheet has rounded this number")
-    } else if is_date(id) {
+    } else if is_date(id) || is_partial_date(id) {
         Some("a spreadsheet writes this as a date, in any of several formats")
     } else if is_time(id) {
         Some("a spreadsheet writes this as a time, in any of several formats")
@@ -76,9 +78,31 @@ fn find_alteration(id: &str) -> Option<&'static str> {
         Some("a spreadsheet writes this as a truth value, in its own letter case and language")
     } else if !ComposingNormalizer::new_nfc().is_normalized(id) {
         Some("the text is not in Unicode form NFC, so a program may have decomposed its accented letters")
+    } else if id.contains(['?', char::REPLACEMENT_CHARACTER]) || is_misdecoded(id) {
+        Some("a program may have replaced letters of this text, by reading or saving it in another encoding")
     } else {
         None
     }
+}
+
+/// Matches UTF-8 that was read as Windows-1252, such as `ZÃ¼rich`.
+fn is_misdecoded(id: &str) -> bool {
+    let (bytes, _, has_unmappable_characters) = encoding_rs::WINDOWS_1252.encode(id);
+    !id.is_ascii() && !has_unmappable_characters && str::from_utf8(&bytes).is_ok()
+}
+
+/// Matches a month's number with a day or a year, such as `1-3` or `2027/03`, which a spreadsheet rewrites in its own language.
+fn is_partial_date(id: &str) -> bool {
+    let is_in_range = |part: &str, digit_counts: &[usize], range: RangeInclusive<u32>| {
+        is_digits(part)
+            && digit_counts.contains(&part.len())
+            && part.parse().is_ok_and(|value| range.contains(&value))
+    };
+    let is_date = |month, other| {
+        is_in_range(month, &[1, 2], 1..=12)
+            && (is_in_range(other, &[1, 2], 0..=99) || is_in_range(other, &[4], 1900..=9999))
+    };
+    id.split_once(['-', '/']).is_some_and(|(first, second)| is_date(first, second) || is_date(second, first))
 }
 
 /// Matches what a spreadsheet writes for a cell that it has read as a date, such as `2-Jan`, `01. Mrz` or `1/2/27`.

@@ -160,7 +160,8 @@ impl<'a> Row<'a> {
             _ => text,
         };
         // A price that can be given in 32nds is never in the thousands, and `99'080` is a notation for 32nds.
-        if column.kind == ColumnKind::Rate && text.contains(NEUTRAL_SEPARATORS) && parse("1-00").is_ok() {
+        let is_grouped = text.contains(NEUTRAL_SEPARATORS) || text.matches(['.', ',']).count() > 1;
+        if column.kind == ColumnKind::Rate && is_grouped && parse("1-00").is_ok() {
             let reason = "a bond's price has no thousands separator; write 32nds with a hyphen, as in 99-080";
             return Err(self.create_value_error(column, reason));
         }

@@ -202,15 +202,34 @@ fn refuse_ids_that_a_localized_spreadsheet_has_rewritten_as_dates() {
     {
         assert!(read_id(id).expect_err(id).message.contains("as a date"), "{id}");
     }
-    for id in ["1-3", "OUT-1", "SET-27", "out-123", "1-buy", "注文-1", "注文1日"] {
+    for id in ["13-13", "1-100", "1001-1", "OUT-1", "SET-27", "out-123", "1-buy", "注文-1", "注文1日"] {
+        assert_eq!(read_id(id).unwrap(), [id]);
+    }
+}
+
+#[test]
+fn refuse_ids_that_a_spreadsheet_of_any_language_would_rewrite() {
+    for id in ["1-3", "31/12", "12-31", "2027-03", "3/2027", "100-"] {
+        let error = read_ids(&format!("id;amount\n{id};1\n"), &[]).expect_err(id);
+        assert!(error.message.contains("spreadsheet"), "{error}");
+    }
+}
+
+#[test]
+fn refuse_ids_that_another_encoding_has_altered() {
+    let read_id = |id: &str| read_ids(&format!("id;amount\n{id};1\n"), &[]);
+    for id in ["ZÃ¼rich-1", "æ³¨æ–‡-1", "??-1", "Z\u{fffd}rich-1"] {
+        assert!(read_id(id).expect_err(id).message.contains("another encoding"), "{id}");
+    }
+    for id in ["Zürich-1", "SÃO-1", "ÉTÉ-1", "заказ-1"] {
         assert_eq!(read_id(id).unwrap(), [id]);
     }
 }
 
 #[test]
 #[should_panic(expected = "a rewritten id is accepted")]
-fn refuse_an_id_that_is_rewritten_as_a_date_in_an_unlisted_language() {
-    assert!(read_ids("id;amount\n1.maalis;1\n", &[]).is_err(), "a rewritten id is accepted");
+fn refuse_an_id_that_was_read_as_windows_1251() {
+    assert!(read_ids("id;amount\nZГјrich-1;1\n", &[]).is_err(), "a rewritten id is accepted");
 }
 
 #[test]
