@@ -1,6 +1,6 @@
 # Timestamps in whole seconds hid that a FIX copy preceded the start
 
-**Found by** a model review, as a suspicion. A model developer reproduced it in the acceptor's tests, and not on real processes.
+**Found by** a model review, as a suspicion. A model developer reproduced it in the acceptor's tests, and an independent model tester on real processes.
 
 **Symptom.** The copy of an order from under 1 s before the gateway's start was taken as new. On an older or empty disk, an order that had been rejected could then trade.
 

@@ -173,7 +173,14 @@ fn is_stale(
     let sent_ms = (logon_times.filter(|logon| first_time <= logon.sending_time))
         .map_or(context.time.monotonic_ms, |logon| logon.monotonic_ms);
     let uptime_ms = context.started_ms.map_or(0, |started_ms| sent_ms.saturating_sub(started_ms));
+    // That age is too small if the engine's clock has stepped back, so the host's clock is compared too.
+    let sequence = message.get_number(tag::MSG_SEQ_NUM)?;
+    let may_precede_start = logon_times.is_some_and(|logon| sequence < logon.min_new_sequence)
+        && context.started_ms.is_some_and(|started_ms| {
+            first_time.0 + context.time.monotonic_ms.saturating_sub(started_ms) < context.time.utc.0
+        });
     Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
+        || (is_copy && may_precede_start)
         || (is_copy && message.get_max_timestamp(tag::SENDING_TIME)?.0 - first_time.0 > uptime_ms))
 }
 

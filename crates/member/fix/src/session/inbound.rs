@@ -25,6 +25,7 @@ impl Session {
             logon_times: LogonTimes {
                 sending_time: logon.get_max_timestamp(tag::SENDING_TIME).unwrap_or_default(),
                 monotonic_ms: now_ms,
+                min_new_sequence: 0,
             },
             heartbeat_ms: 0,
             last_received_ms: now_ms,
@@ -117,6 +118,7 @@ impl Session {
                 reports.list_range(self.numbers.first_unconfirmed..).map(|(_, report)| report.value.clone()),
             );
             (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
+            self.first_logon_sequence = None;
             context.log.append_change(&self.member, LogRecord::SequencesReset);
         } else if sequence < self.numbers.next_inbound {
             self.refuse_low_sequence(context, sequence);
@@ -125,6 +127,7 @@ impl Session {
         (link.heartbeat_ms, link.first_valid_test_request) =
             (heartbeat_seconds * 1000, self.numbers.next_outbound);
         (link.inbound_gap, link.resend_range) = (None, None);
+        link.logon_times.min_new_sequence = *self.first_logon_sequence.get_or_insert(sequence);
         let logon_sequence = self.numbers.next_outbound;
         link.logon_buffer = Some(LogonBuffer::new(logon_sequence));
         // A member that starts its numbers has seen none of the acceptor's.

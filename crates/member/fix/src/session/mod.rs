@@ -56,6 +56,8 @@ pub(crate) struct LogonTimes {
     /// By the member's clock.
     pub sending_time: UtcTimestamp,
     pub monotonic_ms: u64,
+    /// An earlier process may have received the messages below this MsgSeqNum.
+    pub min_new_sequence: u64,
 }
 
 /// The state of a logged-on connection.
@@ -94,6 +96,8 @@ pub(crate) struct Session {
     reset_budget_end_ms: u64,
     /// Whether an accepted Logon has asked for a replay that has not started yet.
     pub is_replay_requested: bool,
+    /// The MsgSeqNum of the first Logon since the start, or of the latest reset.
+    first_logon_sequence: Option<u64>,
     link: Option<Link>,
 }
 
@@ -110,6 +114,7 @@ impl Session {
             logged_first_unverified: None,
             reset_budget_end_ms: 0,
             is_replay_requested: false,
+            first_logon_sequence: None,
             link: None,
         }
     }

@@ -118,6 +118,42 @@ fn refuse_a_copy_from_before_the_start_whose_timestamps_have_whole_seconds() {
     fixture.expect_messages(&client, &["150=0|11=A2"]);
 }
 
+/// Returns the ExecType of a copy from 1 s before the start. The engine's clock then led by `lead_ms`, and has lost 2 s since.
+fn resend_order_after_clock_step(lead_ms: i64) -> String {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let copy = format!("{BOND_ORDER}|11=A1|43=Y|122={}", offset_time(&fixture, lead_ms));
+    fixture.advance_time(1_000);
+    fixture.log = Default::default();
+    fixture.restart_process();
+    fixture.run_until_idle();
+    fixture.advance_time(2_000);
+    client.next_sequence = 3;
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A", "35=2|7=1|16=0"]);
+    fixture.send_numbered_message(&client, 1, "35=4|43=Y|123=Y|36=2");
+    let text = (fixture.add_header(&client, 2, &copy)).replace(
+        &format!("52={}", fixture.time.utc),
+        &format!("52={}", offset_time(&fixture, lead_ms - 2_000)),
+    );
+
+    fixture.deliver_input(Input::Received(client.connection, create_frame(&text)));
+
+    fixture.run_until_idle();
+    fixture.take_messages(&client)[0].get_value(150).to_owned()
+}
+
+#[test]
+fn refuse_a_copy_from_before_the_start_although_the_engines_clock_has_stepped_back() {
+    assert_eq!(resend_order_after_clock_step(0), "8");
+}
+
+#[test]
+#[should_panic(expected = "the copy has started a new order")]
+fn refuse_a_copy_from_before_the_start_whose_engine_was_ahead_and_has_been_corrected() {
+    assert_ne!(resend_order_after_clock_step(2_000), "0", "the copy has started a new order");
+}
+
 #[test]
 fn count_the_lifetime_from_the_first_arrival_across_copies_and_restarts() {
     let mut fixture = Fixture::new();
