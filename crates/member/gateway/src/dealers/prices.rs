@@ -268,6 +268,15 @@ impl Prices {
 }
 
 impl Dealers {
+    /// Ends the sent prices in `corrected_bonds`, since a FIX dealer may have stated the earlier terms with them.
+    pub fn expire_prices(&mut self, corrected_bonds: &BTreeSet<InstrumentId>) {
+        for received in self.prices.requests.values_mut() {
+            if received.request.lines.iter().any(|(_, line)| corrected_bonds.contains(&line.instrument)) {
+                received.local_expiry_ms = 0;
+            }
+        }
+    }
+
     pub fn handle_price_request(
         &mut self,
         context: &mut Context,
@@ -309,6 +318,13 @@ impl Dealers {
         {
             return;
         }
+        // After a restart, the dealer's program gets the event only once it has reconnected. The client waits for at most
+        // a second quote timeout, and the request is kept for at most `EXPIRY_TOLERANCE_MS` more.
+        let delivery_delay_ms = if self.is_awaiting_program(context, dealer) {
+            context.market.quote_timeout_ms.clamp(EVENT_DELAY_MS, EXPIRY_TOLERANCE_MS)
+        } else {
+            EVENT_DELAY_MS
+        };
         let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
         let max_deadline_ms = self.latest_block.compute_max_ledger_time_ms(context)
             + context.market.quote_timeout_ms
@@ -371,7 +387,7 @@ impl Dealers {
                 local_expiry_ms: 0,
                 stated_lifetime_ms: None,
                 is_accepted: false,
-                late_ms: now_ms + context.market.quote_timeout_ms + EVENT_DELAY_MS,
+                late_ms: now_ms + context.market.quote_timeout_ms + delivery_delay_ms,
                 removal_ms,
             },
         );

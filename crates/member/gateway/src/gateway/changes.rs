@@ -1,9 +1,9 @@
 //! Follows the changes of the market and of the venues.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use vireo_ledger_client::LedgerUpdate;
-use vireo_market::Market;
+use vireo_market::{InstrumentId, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{Configuration, Event, PaymentKind};
 use vireo_runtime::Effects;
@@ -29,11 +29,26 @@ impl MarketCore for GatewayCore {
     fn set_market(&mut self, now_ms: u64, market: Arc<Market>, effects: &mut Effects<Completion>) {
         self.run_with_effects(now_ms, effects, |Self { context, orders, dealers, .. }| {
             orders.spawn_signing_jobs(context);
+            let corrected_bonds = list_corrected_bonds(&context.market, &market);
             context.market = market;
+            orders.handle_corrections(context, &corrected_bonds);
+            dealers.expire_prices(&corrected_bonds);
             orders.handle_market_change(context);
             dealers.handle_market_change(context);
         });
     }
+}
+
+/// Returns the bonds that have another coupon rate or maturity date in `market` than in `previous_market`.
+fn list_corrected_bonds(previous_market: &Market, market: &Market) -> BTreeSet<InstrumentId> {
+    let find_terms = |market: &Market, id| {
+        let bond = market.get_instrument(id)?.get_bond_terms()?;
+        Some((bond.coupon_percent, bond.maturity_date))
+    };
+    (market.history.superseded_terms.keys())
+        .filter(|id| find_terms(previous_market, id) != find_terms(market, id))
+        .cloned()
+        .collect()
 }
 
 /// Returns whether `update` is a payment whose asset or sender `market` lacks.

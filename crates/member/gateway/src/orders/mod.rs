@@ -39,7 +39,7 @@ use terms::validate_hosted_order;
 pub use terms::validate_order;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Unmatched,
+    InstrumentId, Unmatched,
     messages::{OrderRefusal, SealedNotice},
 };
 use vireo_protocol::{Header, Nullifier, Receipt, TradeEffects, TradeReference, compute_order_nullifier};
@@ -48,7 +48,7 @@ use vireo_wallet::GroupId;
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
+    api::{DealerPrices, EventKind, Failure, NewOrder, OrderState, OrderStatus, TradeStatus},
     context::Context,
     identity::{compute_fingerprint, is_honoured, open_fingerprint},
     refusals::RefusalHistory,
@@ -166,6 +166,8 @@ pub(crate) struct Orders {
     admission: Admission,
     dealer_refusals: RefusalHistory<PublicKey>,
     wall_clock: WallClock,
+    /// The Unix time at which this process last applied a correction of each bond's coupon rate or maturity date.
+    correction_times_ms: BTreeMap<InstrumentId, u64>,
 }
 
 fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -> Nullifier {
@@ -314,6 +316,33 @@ impl Orders {
         for nullifier in self.list_nullifiers(|order| matches!(order.phase, Phase::Reserving(_))) {
             self.retry_order(context, nullifier, 0);
         }
+    }
+
+    /// Refuses the orders in `corrected_bonds` whose terms a front end has checked against the earlier listing.
+    pub fn handle_corrections(&mut self, context: &mut Context, corrected_bonds: &BTreeSet<InstrumentId>) {
+        if corrected_bonds.is_empty() {
+            return;
+        }
+        let unix_ms = self.estimate_receipt_time_ms(context);
+        self.correction_times_ms.extend(corrected_bonds.iter().map(|id| (id.clone(), unix_ms)));
+        for nullifier in self.list_nullifiers(|order| self.precedes_correction(context, &order.stored.order))
+        {
+            self.fail_order(context, nullifier, Failure::Refused);
+        }
+    }
+
+    fn estimate_receipt_time_ms(&self, context: &Context) -> u64 {
+        self.wall_clock.estimate_time_ms(context.now_ms).max(context.get_unix_time_ms())
+    }
+
+    /// Returns whether a front end has received `order` before a correction of one of its bonds. A FIX order can state the
+    /// corrected terms, and `NewOrder` does not keep them. A correction time in the future is from before a clock step.
+    fn precedes_correction(&self, context: &Context, order: &NewOrder) -> bool {
+        let mut times_ms =
+            order.lines.iter().filter_map(|line| self.correction_times_ms.get(&line.instrument));
+        order.received_unix_ms.is_some_and(|received_ms| {
+            times_ms.any(|time_ms| (received_ms..=self.estimate_receipt_time_ms(context)).contains(time_ms))
+        })
     }
 
     /// Queues again each order of `account` whose unsent attempt was checked against limits that no longer apply.
@@ -503,6 +532,11 @@ impl Orders {
     }
 
     fn reserve_notes(&mut self, context: &mut Context, nullifier: Nullifier) {
+        if (self.orders.get(&nullifier))
+            .is_some_and(|order| self.precedes_correction(context, &order.stored.order))
+        {
+            return self.fail_order(context, nullifier, Failure::Refused);
+        }
         let Some(order) =
             self.orders.get_mut(&nullifier).filter(|order| matches!(order.phase, Phase::Queued))
         else {

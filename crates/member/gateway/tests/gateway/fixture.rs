@@ -328,6 +328,11 @@ impl Fixture {
         self.next_call_id
     }
 
+    /// Sends each unanswered call again in the next step.
+    pub fn resend_calls(&mut self) {
+        self.calls.values_mut().for_each(|pending| pending.due_ms = 0);
+    }
+
     pub fn wait_for_reply(&mut self, call_id: u64) -> Result<Reply, ApiError> {
         self.run_until(|fixture| fixture.replies.contains_key(&call_id));
         self.replies.remove(&call_id).unwrap()

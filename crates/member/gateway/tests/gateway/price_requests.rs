@@ -9,13 +9,13 @@ use std::{
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
 use vireo_market::{
-    Instrument, MarketChange, PriceContent,
+    Instrument, InstrumentKind, MarketChange, PriceContent,
     messages::{ToMember, ToVenue},
 };
 use vireo_protocol::{Mode, Side, Signed, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys};
 
-use crate::fixture::*;
+use crate::{changes::change_market, deadlines::create_long_order, fixture::*};
 
 fn request_prices(fixture: &mut Fixture, order_id: &str) -> Vec<PriceAnswer> {
     let order = create_order(order_id, MILLION, Mode::Proven);
@@ -152,6 +152,102 @@ fn trade_no_signed_quote_whose_lifetime_ends_during_a_halt() {
 
     fixture.wait_for_state("a", OrderStatus::is_final);
     assert_eq!(fixture.count_trades(), 0, "the quote has traded after its lifetime");
+}
+
+fn extend_maturity(fixture: &mut Fixture) {
+    let previous = fixture.get_bond().clone();
+    let mut bond = previous.get_bond_terms().unwrap().clone();
+    let year: u16 = bond.maturity_date.to_string()[..4].parse().unwrap();
+    bond.maturity_date = format!("{}{}", year + 10, &bond.maturity_date.to_string()[4..]).parse().unwrap();
+    let instrument = Instrument { kind: InstrumentKind::Bond(bond), ..previous.clone() };
+    change_market(fixture, MarketChange::CorrectInstrument { previous, instrument });
+}
+
+#[test]
+fn refuse_only_the_front_ends_orders_from_before_a_correction_of_the_maturity() {
+    let mut fixture = Fixture::new_funded(3);
+    let receive_order = |fixture: &Fixture, order_id| NewOrder {
+        received_unix_ms: Some(fixture.simulation.get_time_ms()),
+        ..create_long_order(order_id)
+    };
+    fixture.simulation.set_message_filter(|sender, envelope| {
+        *sender != get_gateway(CLIENT) || envelope.decode::<ToVenue>().is_err()
+    });
+    let held_order = receive_order(&fixture, "held");
+    fixture.submit_order(&receive_order(&fixture, "open")).unwrap();
+    fixture.submit_order(&create_long_order("native")).unwrap();
+    fixture.run_for(300);
+
+    extend_maturity(&mut fixture);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.submit_order(&held_order).unwrap();
+    fixture.submit_order(&receive_order(&fixture, "later")).unwrap();
+
+    assert_eq!(["open", "held"].map(|order_id| fixture.wait_for_failure(order_id)), [Failure::Refused; 2]);
+    ["native", "later"]
+        .into_iter()
+        .for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
+}
+
+#[test]
+fn apply_no_price_after_a_correction_of_the_maturity() {
+    let mut fixture = Fixture::new_funded(3);
+    for dealer in DEALERS {
+        let limits = DealerLimits { quote_lifetime_ms: Some(30_000), ..Default::default() };
+        fixture.send_call(dealer, Call::SetDealerLimits { member: parse_member(dealer), limits }).unwrap();
+    }
+    request_prices(&mut fixture, "a");
+    fixture.prices.clear();
+
+    extend_maturity(&mut fixture);
+    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
+
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    assert_eq!(fixture.count_trades(), 0);
+}
+
+/// Returns the state of a price that is given 100 ms before the quote timeout from its event, which the dealer's program
+/// reads `delay_ms` after the request, just after its gateway's restart.
+fn answer_price_request_after_reconnection(delay_ms: u64) -> QuoteState {
+    let (mut fixture, member) = (Fixture::new_funded(13), parse_member(DEALERS[1]));
+    let gateway = get_gateway(DEALERS[1]);
+    fixture.prices.remove(DEALERS[1]);
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        envelope.peer != gateway || *sender != derive_test_key("api")
+    });
+    fixture.simulation.restart_node(gateway);
+    fixture.run_for(500);
+    let order = create_order("a", MILLION, Mode::Proven);
+    let call_id = fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+    fixture.run_for(delay_ms);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.resend_calls();
+    let find_request_id = |fixture: &Fixture| {
+        fixture.events.iter().find_map(|event| match &event.kind {
+            EventKind::Request(request) if event.member == member => Some(request.request_id),
+            _ => None,
+        })
+    };
+    fixture.run_until(|fixture| find_request_id(fixture).is_some());
+    fixture.run_for(fixture.network.market.quote_timeout_ms - 100);
+
+    let (request_id, prices) = (find_request_id(&fixture).unwrap(), vec![1 << 40]);
+    let call = Call::Quote { member, request_id, prices, lifetime_ms: None };
+    let Ok(Reply::Quote(state)) = fixture.send_call(DEALERS[1], call) else { panic!("the quote failed") };
+    let Ok(Reply::Prices(report)) = fixture.wait_for_reply(call_id) else { panic!("the request failed") };
+    assert_eq!(matches!(report.answers[1].1, PriceAnswer::Quoted { .. }), state == QuoteState::Sent);
+    state
+}
+
+#[test]
+fn show_the_price_of_a_program_that_reconnects_after_the_request() {
+    assert_eq!(answer_price_request_after_reconnection(400), QuoteState::Sent);
+}
+
+#[test]
+#[should_panic(expected = "the price is late")]
+fn show_the_price_of_a_program_that_reconnects_over_a_quote_timeout_after_the_request() {
+    assert_ne!(answer_price_request_after_reconnection(1_400), QuoteState::Late, "the price is late");
 }
 
 #[test]
