@@ -12,6 +12,9 @@ The log is copied after the gateway's own, so it has every order that the gatewa
 **Failed attempt.** With the log alone, an order that reached it during the backup and was then cancelled traded after a restore within its lease, as an independent model tester showed.
 The restore now makes each open order in the FIX log stale. Another tester found that the repeated fills lacked `97=Y`, so it also marks each session as replaying.
 
+**Failures.** A tester of the operator's tools found that `150=6` and `150=4` of an order that was open at the backup were repeated without `97=Y`. They now have it
+(`mark_the_failure_of_an_order_from_a_backup_as_a_possible_resend`). Such a copy has the order's ClOrdID, and can have the reason `refused`, since a cancellation after the backup was lost with the disk.
+
 **Sessions that the backup lacks.** One whose first Logon followed the backup looked like a new one, as a third tester showed. The restore now logs the backup's time, and every session without a cursor starts there, as a replay.
 The record belongs to no member, so that the restore needs no members file and also covers a member that was admitted after the backup.
 

@@ -490,7 +490,7 @@ impl Member {
             }
             _ => return,
         };
-        self.session.send_report(context, report, false);
+        self.session.send_report(context, report, stored.may_be_from_backup(context));
         self.store_order(context, nullifier, StoredOrder { phase, ..(*stored).clone() });
     }
 
@@ -644,7 +644,11 @@ impl Member {
                     }
                     None => reporter.create_transition(Status::Canceled, describe_failure(failure)),
                 };
-                self.session.send_report(context, report, is_unacknowledged);
+                self.session.send_report(
+                    context,
+                    report,
+                    is_unacknowledged || stored.may_be_from_backup(context),
+                );
             }
             _ => {
                 if has_terms {

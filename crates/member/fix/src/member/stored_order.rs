@@ -46,6 +46,12 @@ impl StoredOrder {
         Self { order, ..self }
     }
 
+    /// Returns whether a backup may lack reports of this order. A restore marks only those with terms, by [`Self::into_stale`].
+    pub(super) fn may_be_from_backup(&self, context: &Context) -> bool {
+        context.log.backup_time.is_some()
+            && self.order.as_ref().is_none_or(|order| order.received_unix_ms == Some(STALE_RECEIPT_TIME_MS))
+    }
+
     pub(super) fn is_stale(&self) -> bool {
         self.order.as_ref().is_some_and(|order| order.received_unix_ms == Some(STALE_RECEIPT_TIME_MS))
             && self.phase == Phase::Unacknowledged

@@ -397,6 +397,26 @@ fn report_the_fills_of_a_session_after_the_loss_of_its_disk() {
 }
 
 #[test]
+fn mark_the_failure_of_an_order_from_a_backup_as_a_possible_resend() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    restore_backup(&mut fixture, 0);
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.expect_messages(&client, &["35=A", "150=0|11=A1|97=Y"]);
+
+    fixture.gateway.fail_order("A1", Failure::NoTrade, false);
+    fixture.expect_messages(&client, &["150=6|11=A1|97=Y"]);
+    fixture.gateway.fail_order("A1", Failure::NoTrade, true);
+
+    fixture.expect_messages(&client, &["150=4|11=A1|97=Y"]);
+    fixture.submit_order(&mut client, "A2");
+    fixture.gateway.fail_order("A2", Failure::NoTrade, true);
+    assert_eq!(fixture.expect_messages(&client, &["150=4|11=A2"])[0].find_value(97), None);
+}
+
+#[test]
 fn start_no_order_from_the_log_of_a_backup() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
