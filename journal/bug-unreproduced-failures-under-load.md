@@ -6,6 +6,9 @@
 killed three processes for lack of memory at about that time. Whether they were of this network is unknown. 35 reruns passed, at load averages of up to 410. Reading the gateway's claims and attestations showed no path that gives up.
 
 **A gateway that was not ready** 60 s after a start on an empty disk, on `11e8acc`. Only the first line of its log was kept. Nine reruns passed. Another network may have taken one of its ports while it was down.
+A later run started the gateway on an empty disk 48 times, at load averages of over 100: without a fault, and for up to about 20 s of pauses of the gateway, of settlement nodes or of both, of flapping links, of a link with 64 kB/s or 25% loss,
+and of repeated early restarts. It was always ready within 0.6 s of the fault's end. Reading the lease, the registers and the ledger client showed no step without a retry. A start does wait for as long as
+11 nodes take over 6 s to grant its lease, or an audit and its confirmation are over 100 blocks apart.
 
 **Cause.** Unknown for both.
 

@@ -142,7 +142,8 @@ fn run_command(command: Command) -> ExitCode {
         Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
         Command::Console(arguments) => console::run_console(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Backup(command) => {
-            vireo_commands::backup::run_command(command, backup::prepare_data).map(|()| ExitCode::SUCCESS)
+            vireo_commands::backup::run_command(command, backup::check_data, backup::prepare_data)
+                .map(|()| ExitCode::SUCCESS)
         }
         Command::Node(arguments) => node::run_node(&arguments).map(|()| ExitCode::SUCCESS),
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),

@@ -158,6 +158,25 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
 }
 
 #[test]
+fn refuse_to_back_up_or_start_a_gateway_whose_log_lacks_its_first_segment() {
+    let test = TestNetwork::start("1x1x1");
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    for (node, log_path) in [(GATEWAY, "log"), ("settlement-0", "ledger/log")] {
+        test.network.kill_node(node).unwrap();
+        let directory = test.network.get_layout().get_data_directory(node).join(log_path);
+        fs::rename(directory.join("0000000000.segment"), directory.join("0000000001.segment")).unwrap();
+
+        let command = format!("backup create --config net/nodes/{node}/config.toml --output backup");
+        test.check_error(&command, 1, "log/0000000000.segment is missing");
+
+        assert!(!test.get_path("backup").exists());
+    }
+    test.run_with_status(&format!("node --config net/nodes/{GATEWAY}/config.toml"), 1);
+    let log = fs::read_to_string(test.network.get_layout().get_log_file(GATEWAY)).unwrap();
+    assert!(log.contains("log/0000000000.segment is missing"), "{log}");
+}
+
+#[test]
 fn end_a_waiting_command_whose_gateway_is_down_and_report_invalid_options() {
     let test = TestNetwork::start("1x1x1");
     test.runtime.block_on(fund_sandbox(&test.network)).unwrap();

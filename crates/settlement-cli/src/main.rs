@@ -129,9 +129,11 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Network(command) => return run_network_command(command),
         Command::Change(ChangeCommand::Sign(arguments)) => sign_change(&arguments)?,
         Command::Console(arguments) => run_console(&arguments)?,
-        Command::Backup(command) => {
-            backup::run_command(command, |config, _, _| Err(create_role_error(config.role).into()))?
-        }
+        Command::Backup(command) => backup::run_command(
+            command,
+            |_, _| Ok(()),
+            |config, _, _| Err(create_role_error(config.role).into()),
+        )?,
     }
     Ok(ExitCode::SUCCESS)
 }

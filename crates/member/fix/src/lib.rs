@@ -29,6 +29,7 @@ pub use acceptor::{Acceptor, AcceptorConfig, Input};
 pub use context::{Action, ConnectionId, Effects, Time};
 pub use restore::prepare_restored_log;
 pub use server::serve;
+pub use storage::check_log_segments;
 
 /// The acceptor's SenderCompID. A member's is its member id.
 pub const ACCEPTOR_COMP_ID: &str = "VIREO";

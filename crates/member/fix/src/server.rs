@@ -18,7 +18,9 @@ use vireo_market::MemberId;
 use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
 
 use crate::{
-    Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp, storage::LOG_DIRECTORY,
+    Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time,
+    codec::UtcTimestamp,
+    storage::{LOG_DIRECTORY, check_log_segments},
 };
 
 const GENERATION_BYTES: usize = 16 << 20;
@@ -50,6 +52,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
     };
     let recover_state = move || {
         let (log, entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
+        check_log_segments(&data_directory)?;
         anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
     };
     let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;

@@ -5,10 +5,10 @@
 
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 use vireo_market::MemberId;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::LogCommand;
+use vireo_runtime::{EntryGeneration, LogCommand, check_segments};
 
 use crate::{
     ACCEPTOR_COMP_ID, Action,
@@ -162,7 +162,8 @@ impl LogWriter {
         self.append_backup_time();
         self.write_entry(None, commands);
         self.written_bytes = 0;
-        commands.push(LogCommand::Prune { below_retention_key: first_generation });
+        // The previous generation stays, and so shows that the log has the whole first one.
+        commands.push(LogCommand::Prune { below_retention_key: first_generation.saturating_sub(1) });
     }
 
     fn write_entry(&mut self, on_synced: Option<Vec<Action>>, commands: &mut Vec<LogCommand<Vec<Action>>>) {
@@ -171,6 +172,19 @@ impl LogWriter {
         self.written_bytes += entry.len();
         commands.push(LogCommand::Append { entry, retention_key: self.header.generation, on_synced });
     }
+}
+
+/// Fails if the FIX log in `data_directory` lacks a segment of a retained generation.
+pub fn check_log_segments(data_directory: &Path) -> anyhow::Result<()> {
+    check_segments(&data_directory.join(LOG_DIRECTORY), |mut entry| {
+        let EntryHeader { version, generation, first_generation, .. } =
+            EntryHeader::deserialize(&mut entry).context("a FIX log entry has no header")?;
+        Ok(EntryGeneration {
+            generation,
+            first_needed_generation: first_generation,
+            keeps_predecessor: version > 2,
+        })
+    })
 }
 
 fn split_entry(mut entry: &[u8], network_id: NetworkId) -> anyhow::Result<(EntryHeader, &[u8])> {
@@ -186,4 +200,48 @@ fn split_entry(mut entry: &[u8], network_id: NetworkId) -> anyhow::Result<(Entry
         header.network_id
     );
     Ok((header, entry))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use vireo_runtime::{Log, LogError, LogOptions};
+
+    use super::*;
+
+    #[test]
+    fn refuse_a_log_that_lacks_a_segment_of_a_retained_generation() {
+        let directory = tempfile::tempdir().unwrap();
+        let (log_directory, moved_path) =
+            (directory.path().join(LOG_DIRECTORY), directory.path().join("moved"));
+        // Each entry has a segment of its own.
+        let options = LogOptions { segment_bytes: 40, ..LogOptions::default() };
+        let mut log = Log::open_with(&log_directory, options, |_| Ok::<_, LogError>(())).unwrap();
+        let mut writer = LogWriter::recover(NetworkId([1; 32]), 1, &[], |_, _, _| {}).unwrap();
+        let (mut commands, mut segments) = (Vec::new(), Vec::new());
+        for _ in 0..RETAINED_GENERATION_COUNT + 3 {
+            writer.append_change(&"member".parse().unwrap(), LogRecord::SequencesReset);
+            writer.flush_entry(Vec::new(), &mut commands);
+            let first_generation = writer.start_generation().unwrap();
+            writer.delete_generations(first_generation, &mut commands);
+            for command in commands.drain(..) {
+                match command {
+                    LogCommand::Append { entry, retention_key, .. } => segments
+                        .push((log.append(&entry, retention_key).unwrap().segment_index, retention_key)),
+                    LogCommand::Prune { below_retention_key } => log.prune(below_retention_key).unwrap(),
+                }
+            }
+            log.sync().unwrap();
+
+            check_log_segments(directory.path()).unwrap();
+            for (index, _) in segments.iter().rev().skip(1).filter(|(_, key)| *key >= first_generation) {
+                let path = log_directory.join(format!("{index:010}.segment"));
+                fs::rename(&path, &moved_path).unwrap();
+                let message = check_log_segments(directory.path()).unwrap_err().to_string();
+                assert!(message.starts_with(&format!("{} is missing", path.display())), "{message}");
+                fs::rename(&moved_path, &path).unwrap();
+            }
+        }
+    }
 }

@@ -38,4 +38,4 @@ pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;
 pub use orders::validate_order;
-pub use storage::abandon_open_orders;
+pub use storage::{abandon_open_orders, check_log_segments};

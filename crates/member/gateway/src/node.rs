@@ -17,6 +17,7 @@ use crate::{
     api::{GatewayClient, MembersFile},
     dealers::Presence,
     front_end::{Credentials, Directory, FrontEnd, LedgerClock, Listener, Protocol, Readiness, Sessions},
+    storage::check_log_segments,
     venue_lists::VenueLists,
 };
 
@@ -84,6 +85,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         directory_sender.send_replace(Directory { market: market.clone(), credentials });
     };
     let create_core = |node: NodeContext| {
+        check_log_segments(&config.data_directory)?;
         let (own_key, seed) = (node.signing_key.get_public_key(), node.seed.clone());
         let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?

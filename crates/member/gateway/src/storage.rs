@@ -15,7 +15,7 @@ use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::Log;
+use vireo_runtime::{EntryGeneration, Log, check_segments};
 use vireo_wallet::{Funds, Wallet};
 
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
@@ -33,6 +33,8 @@ use crate::{
     watcher::{Claim, NoticeLookup, UnsyncedTrade, Watcher},
 };
 
+/// Within the data directory.
+const LOG_DIRECTORY: &str = "log";
 const LOG_VERSION: u32 = 5;
 /// A checkpoint of this version ends before [`CheckpointHistory::answers`].
 const VERSION_4: u32 = 4;
@@ -103,7 +105,7 @@ enum EntryKind {
 struct EntryHeader {
     version: u32,
     network_id: NetworkId,
-    /// The number of checkpoints started so far, which is also the entry's retention key.
+    /// The number of checkpoints started so far, which is also the retention key of each entry but a generation's last.
     generation: u64,
     kind: EntryKind,
 }
@@ -201,13 +203,23 @@ fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> C
 ///
 /// Their leases keep them from trading after a final failure. This also covers a cancellation that was provisional.
 pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyhow::Result<()> {
-    let (mut log, mut entries) = Log::open(data_directory.join("log"))?;
+    let (mut log, mut entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
     let Some(last_entry) = entries.next_back() else { return Ok(()) };
     let EntryHeader { generation, .. } =
         EntryHeader::deserialize(&mut &last_entry[..]).context("a log entry has no header")?;
     let header = EntryHeader { version: LOG_VERSION, network_id, generation, kind: EntryKind::Changes };
     log.append(&encode(&(header, vec![LogRecord::Restored])), generation)?;
     Ok(log.sync()?)
+}
+
+/// Fails if the log in `data_directory` lacks a segment since the start of its last complete checkpoint, or any if it has none.
+pub fn check_log_segments(data_directory: &Path) -> anyhow::Result<()> {
+    check_segments(&data_directory.join(LOG_DIRECTORY), |mut entry| {
+        let EntryHeader { version, generation, kind, .. } =
+            EntryHeader::deserialize(&mut entry).context("a log entry has no header")?;
+        let first_needed_generation = if kind == EntryKind::LastCheckpointPart { generation } else { 0 };
+        Ok(EntryGeneration { generation, first_needed_generation, keeps_predecessor: version > VERSION_4 })
+    })
 }
 
 /// Restores the state of `entries` into components that are new.
@@ -355,4 +367,88 @@ fn restore_checkpoint(
     history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
     history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
     watcher.own_claims.restore_claims(context, history.own_claims);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use vireo_runtime::{Effects, LogCommand, LogError, LogOptions};
+
+    use super::*;
+    use crate::context::{Completed, Completion};
+
+    /// Opens a log with one entry in each segment.
+    fn open_log(data_directory: &Path) -> Log {
+        let options = LogOptions { segment_bytes: 40, ..LogOptions::default() };
+        Log::open_with(data_directory.join(LOG_DIRECTORY), options, |_| Ok::<_, LogError>(())).unwrap()
+    }
+
+    fn create_empty_checkpoint() -> Checkpoint {
+        Checkpoint::deserialize(&mut &[0; 256][..]).unwrap()
+    }
+
+    /// Returns whether the check passes without each segment in turn, oldest first. It omits the newest.
+    fn check_without_each_segment(data_directory: &Path) -> Vec<bool> {
+        check_log_segments(data_directory).unwrap();
+        let files = fs::read_dir(data_directory.join(LOG_DIRECTORY)).unwrap();
+        let mut paths = Vec::from_iter(files.map(|file| file.unwrap().path()));
+        paths.sort();
+        paths.pop();
+        Vec::from_iter(paths.iter().map(|path| {
+            fs::rename(path, data_directory.join("moved")).unwrap();
+            let is_passed = check_log_segments(data_directory).is_ok();
+            fs::rename(data_directory.join("moved"), path).unwrap();
+            is_passed
+        }))
+    }
+
+    #[test]
+    fn refuse_a_log_that_lacks_any_segment_before_its_newest() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, mut writer) = (open_log(directory.path()), LogWriter::new(NetworkId([1; 32])));
+        let mut effects = Effects::default();
+        for generation in 0..3 {
+            if generation > 0 {
+                writer.start_checkpoint(create_empty_checkpoint(), &mut effects);
+            }
+            // The first two changes precede the checkpoint's only part.
+            for _ in 0..4 {
+                writer.append_urgent_change(LogRecord::Restored);
+                writer.advance(0, &mut effects);
+                if let Some(Completion(Completed::Checkpoint(progress))) =
+                    effects.jobs.pop().map(|job| (job.run)())
+                {
+                    writer.continue_checkpoint(progress, &mut effects);
+                }
+            }
+            for command in effects.log_commands.drain(..) {
+                match command {
+                    LogCommand::Append { entry, retention_key, .. } => {
+                        log.append(&entry, retention_key).unwrap();
+                    }
+                    LogCommand::Prune { below_retention_key } => log.prune(below_retention_key).unwrap(),
+                }
+            }
+            log.sync().unwrap();
+
+            let segment_count = if generation == 0 { 4 } else { 7 };
+            assert_eq!(check_without_each_segment(directory.path()), vec![false; segment_count - 1]);
+        }
+    }
+
+    #[test]
+    fn accept_a_version_4_log_that_starts_with_its_checkpoint_and_has_no_later_gap() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = open_log(directory.path());
+        let [changes, last_part] = [EntryKind::Changes, EntryKind::LastCheckpointPart];
+        for (generation, kind) in [(0, changes), (1, last_part), (1, changes), (1, changes)] {
+            let header = EntryHeader { version: VERSION_4, network_id: NetworkId([1; 32]), generation, kind };
+            log.append(&encode(&header), generation).unwrap();
+        }
+
+        log.prune(1).unwrap();
+
+        assert_eq!(check_without_each_segment(directory.path()), [false, false]);
+    }
 }

@@ -14,5 +14,5 @@ mod restore;
 pub use create::create_backup;
 pub use error::BackupError;
 pub use keys::{export_keys, import_keys};
-pub use manifest::{BackupFile, Manifest};
+pub use manifest::{BackupFile, DATA_DIRECTORY, Manifest};
 pub use restore::{StagedRestore, verify_backup};

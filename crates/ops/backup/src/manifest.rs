@@ -21,7 +21,7 @@ use vireo_runtime::{
 
 use crate::error::{BackupError, Result};
 
-pub(crate) const DATA_DIRECTORY: &str = "data";
+pub const DATA_DIRECTORY: &str = "data";
 const MANIFEST_FILE: &str = "manifest.json";
 const BUFFER_BYTES: usize = 1 << 20;
 

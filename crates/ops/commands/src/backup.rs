@@ -1,12 +1,20 @@
 //! `vireo backup`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use vireo_backup::{Manifest, StagedRestore, create_backup, export_keys, import_keys, verify_backup};
+use vireo_backup::{
+    DATA_DIRECTORY, Manifest, StagedRestore, create_backup, export_keys, import_keys, verify_backup,
+};
 use vireo_crypto::Secret;
-use vireo_runtime::{FileError, NodeConfig, Role, raise_open_file_limit, read_key_file, write_key_file};
+use vireo_runtime::{
+    EntryGeneration, FileError, NodeConfig, Role, check_segments, raise_open_file_limit, read_key_file,
+    write_key_file,
+};
 use vireo_store::Store;
 
 use crate::output::{check_absent, print_json, print_text};
@@ -76,12 +84,24 @@ pub struct NodeArgument {
 /// backup's `started_at_ms`.
 pub type PrepareData = fn(&NodeConfig, &Path, u64) -> Result<()>;
 
-pub fn run_command(command: BackupCommand, prepare_data: PrepareData) -> Result<()> {
+/// Fails if the data in a directory lacks a part of a log, for a role other than settlement.
+pub type CheckData = fn(&NodeConfig, &Path) -> Result<()>;
+
+pub fn run_command(command: BackupCommand, check_data: CheckData, prepare_data: PrepareData) -> Result<()> {
     raise_open_file_limit()?;
     match command {
         BackupCommand::Create { node, output, is_json } => {
             check_absent(&output)?;
-            print_manifest("Created", &create_backup(&NodeConfig::load(node.config)?, &output)?, is_json)
+            let config = NodeConfig::load(node.config)?;
+            let manifest = create_backup(&config, &output)?;
+            // The copy is checked, since a running node may be pruning the original.
+            if let Err(error) = check_copy(&config, &output.join(DATA_DIRECTORY), check_data) {
+                fs::remove_dir_all(&output).with_context(|| format!("cannot remove {}", output.display()))?;
+                return Err(
+                    error.context(format!("the copy of {} is incomplete", config.data_directory.display()))
+                );
+            }
+            print_manifest("Created", &manifest, is_json)
         }
         BackupCommand::Verify { backup, is_json } => {
             let manifest =
@@ -109,6 +129,16 @@ pub fn run_command(command: BackupCommand, prepare_data: PrepareData) -> Result<
             let fields = import_keys(&config, &read_key_file(wrapping_key_file)?, &backup)?;
             print_text(&format!("Imported the {} of {}.", fields.join(", "), config.name))
         }
+    }
+}
+
+fn check_copy(config: &NodeConfig, data_directory: &Path, check_data: CheckData) -> Result<()> {
+    match config.role {
+        // The ledger's log is never pruned.
+        Role::Settlement => check_segments(&data_directory.join("ledger/log"), |_| {
+            Ok(EntryGeneration { generation: 0, first_needed_generation: 0, keeps_predecessor: true })
+        }),
+        _ => check_data(config, data_directory),
     }
 }
 

@@ -368,6 +368,47 @@ pub fn find_tail_position(directory: &Path) -> Result<Option<LogPosition>, LogEr
     }
 }
 
+/// What an entry states in a log whose entries have rising generations, of which only the oldest are pruned.
+pub struct EntryGeneration {
+    pub generation: u64,
+    /// Recovery needs no earlier generation than the highest that any entry states here.
+    pub first_needed_generation: u64,
+    /// Whether the entry's writer prunes no segment with the last entry before the first needed generation.
+    pub keeps_predecessor: bool,
+}
+
+/// Fails if the log in `directory` lacks a segment that recovery may need. It changes no file.
+///
+/// A log that lacks only its newest segments passes, since it equals an older copy.
+pub fn check_segments(
+    directory: &Path,
+    read_generation: impl Fn(&[u8]) -> anyhow::Result<EntryGeneration>,
+) -> anyhow::Result<()> {
+    if !directory.exists() {
+        return Ok(());
+    }
+    let (mut next_index, mut first_needed_generation, mut last_gap) = (0, 0, None);
+    LogReader::default().scan_directory(directory, |LogEntry { position, bytes, .. }| {
+        let entry = read_generation(&bytes)?;
+        first_needed_generation = entry.first_needed_generation.max(first_needed_generation);
+        if position.segment_index > next_index {
+            // Without a predecessor, a pruned log can start with the first entry of a generation.
+            let may_be_first = next_index == 0 && !entry.keeps_predecessor && entry.generation > 0;
+            last_gap = Some((position.segment_index - 1, entry.generation - u64::from(may_be_first)));
+        }
+        next_index = position.segment_index + 1;
+        anyhow::Ok(())
+    })?;
+    if let Some((index, generation)) = last_gap {
+        anyhow::ensure!(
+            generation < first_needed_generation,
+            "{} is missing; put it back, restore a backup, or start from an empty data directory",
+            get_segment_path(directory, index).display()
+        );
+    }
+    Ok(())
+}
+
 pub fn is_segment_path(path: &Path) -> bool {
     path.as_os_str().as_encoded_bytes().ends_with(SEGMENT_SUFFIX.as_bytes())
 }

@@ -151,7 +151,10 @@ impl LogWriter {
     }
 
     pub(super) fn start_checkpoint(&mut self, checkpoint: Checkpoint, effects: &mut Effects<Completion>) {
+        // This empty entry outlasts its generation, and so shows that the log has the whole next one.
+        let entry = encode(&(self.create_header(EntryKind::Changes), Vec::<LogRecord>::new()));
         (self.generation, self.change_count) = (self.generation + 1, 0);
+        effects.append_entry(entry, self.generation, None);
         self.stage = CheckpointStage::EncodingFunds(Box::new(checkpoint.history));
         self.checkpoint.clear();
         spawn_encoding(checkpoint.funds, std::mem::take(&mut self.checkpoint), Priority::Urgent, effects);

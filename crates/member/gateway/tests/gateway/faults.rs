@@ -208,7 +208,13 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     let expected_assets = fixture.get_balances(CLIENT).assets;
     assert!(has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART), "the log has no complete checkpoint");
     fixture.simulation.prune_log(get_gateway(CLIENT));
-    let first_kind = fixture.simulation.list_synced_entries(get_gateway(CLIENT)).next().unwrap()[44];
+    let entries = Vec::from_iter(fixture.simulation.list_synced_entries(get_gateway(CLIENT)));
+    assert_eq!(
+        entries[0][44..],
+        [0; 5],
+        "the previous generation has left more than an empty list of changes"
+    );
+    let first_kind = entries[1][44];
     assert_eq!(first_kind, CHECKPOINT_PART, "the pruned log does not start with a checkpoint");
 
     let restart_ms = fixture.simulation.get_time_ms();
