@@ -13,7 +13,10 @@ none later than its own. If five of that venue have stored a publication, one of
 
 **Cost.** One round trip before a process's first attempt. Until then, `/v1/instruments` and the validation of a new order still use the earlier prices.
 
-**Remains.** A publication is confirmed by any five decision nodes, so a whole venue can lack it, and answer first. Requiring every venue would let one venue's outage stop restarted gateways.
-A running gateway that misses a publication still finds it only at its next poll.
+**Still open.** A publication is confirmed by any five decision nodes, so a whole venue can lack it, and answer first. A running gateway that misses a publication also finds it only at its next poll.
 
-**Test.** `sign_no_outdated_collar_after_a_start_that_missed_the_publication`.
+**Failed attempt.** Requiring five nodes of every venue held that order back. But a gateway that started during one venue's outage then sent no order, even with a limit of its own: it expired in
+`trade_after_a_start_with_a_price_publisher_while_a_venue_is_down`. No rule among the venues avoids both. A gateway cannot tell a venue that is down from one that is cut off with a later publication, so either it or the publisher would have to wait for every venue.
+A timeout would only make the case rarer. A fix needs the publication's time at the settlement nodes, which was not built.
+
+**Tests.** `sign_no_outdated_collar_after_a_start_that_missed_the_publication`. `sign_no_outdated_collar_after_a_start_beside_a_venue_that_missed_the_publication` is expected to fail.

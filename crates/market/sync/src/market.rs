@@ -437,6 +437,9 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         if self.get_next_poll_ms().is_some_and(|poll_ms| poll_ms <= now_ms) {
             self.next_poll_ms = now_ms + PUBLICATION_POLL_INTERVAL_MS;
             self.send_fetch(&mut effects.outbox);
+            if C::NEEDS_CURRENT_PRICES {
+                self.price_check.send_poll(self.core.get_configuration(), &mut effects.outbox);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Finds out whether a starting gateway has the latest price publication, which the ledger does not record.
+//! Finds out whether a gateway has the latest price publication, which the ledger does not record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,13 +48,26 @@ impl PriceCheck {
         self.next_probe_ms
     }
 
-    /// Sends each decision node an empty list of updates, which it answers with [`MarketMessage::Stored`].
     pub fn send_due_probe(&mut self, now_ms: u64, configuration: &Configuration, outbox: &mut Outbox) {
         if self.next_probe_ms.is_some_and(|probe_ms| probe_ms <= now_ms) {
-            (self.next_probe_ms, self.may_fetch) = (Some(now_ms + PROBE_INTERVAL_MS), true);
-            let probe = MarketMessage::Updates { first_index: u64::MAX, updates: Vec::new() };
-            outbox.broadcast(list_decision_nodes(configuration), &probe);
+            self.next_probe_ms = Some(now_ms + PROBE_INTERVAL_MS);
+            self.send_probe(configuration, outbox);
         }
+    }
+
+    /// Probes once more if the check has passed, since every node of a random sample may be down.
+    pub fn send_poll(&mut self, configuration: &Configuration, outbox: &mut Outbox) {
+        if self.next_probe_ms.is_none() {
+            self.fetched_nodes.clear();
+            self.send_probe(configuration, outbox);
+        }
+    }
+
+    /// Sends each decision node an empty list of updates, which it answers with [`MarketMessage::Stored`].
+    fn send_probe(&mut self, configuration: &Configuration, outbox: &mut Outbox) {
+        self.may_fetch = true;
+        let probe = MarketMessage::Updates { first_index: u64::MAX, updates: Vec::new() };
+        outbox.broadcast(list_decision_nodes(configuration), &probe);
     }
 
     /// Records that the decision node `node` has the publication of `reported_ms`, and fetches it if `market` lacks it.

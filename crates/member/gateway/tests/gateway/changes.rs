@@ -1,6 +1,6 @@
 //! Market and venue changes, while orders are in flight and nodes lag or restart.
 
-use std::sync::Arc;
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use vireo_crypto::{PublicKey, hash};
 use vireo_gateway::api::*;
@@ -10,7 +10,7 @@ use vireo_market::{
 };
 use vireo_market_sync::{MarketMessage, compute_reservation_digest};
 use vireo_protocol::{
-    ChangeAction, Event, Mode, NodeAddress, Submission, Venue,
+    ChangeAction, Event, Mode, NodeAddress, Submission, Venue, VenueId,
     rpc::SubmitStatus,
     wire::{Channel, Envelope},
 };
@@ -450,8 +450,10 @@ fn settle_every_order_across_a_scheduled_roll_and_roll_no_earlier() {
     assert_eq!(dates[35..], ["2027-02-01"; 25]);
 }
 
-#[test]
-fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
+/// Returns the state of an order outside the published collar, from a gateway that starts without that publication.
+///
+/// Five decision nodes of each of the first `venue_count` venues have stored it.
+fn submit_order_after_missed_publication(venue_count: VenueId) -> OrderState {
     let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
     let publisher = derive_test_keys("publisher").signing_key;
     change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
@@ -460,13 +462,16 @@ fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
     let data = ReferenceData { prices: [(BOND_ID.parse().unwrap(), price)].into(), ..Default::default() };
     let publication =
         MarketMessage::Publication(fixture.network.market.sign_publication(data, 1, &publisher).into());
-    // Two members of each venue miss it too.
-    for (venue, index) in (0..2).flat_map(|venue| (2..7).map(move |index| (venue, index))) {
+    for (venue, index) in (0..venue_count).flat_map(|venue| (2..7).map(move |index| (venue, index))) {
         let envelope = Envelope::new(get_decision_node(venue, index), &publication);
         fixture.simulation.send_message(publisher.get_public_key(), envelope);
     }
+    let other_nodes = Vec::from_iter(
+        (venue_count..2).flat_map(|venue| (0..7).map(move |index| get_decision_node(venue, index))),
+    );
     fixture.simulation.set_message_filter(move |_, envelope| {
-        envelope.peer != gateway || !matches!(envelope.decode(), Ok(MarketMessage::Publication(_)))
+        (envelope.peer != gateway && !other_nodes.contains(&envelope.peer))
+            || !matches!(envelope.decode(), Ok(MarketMessage::Publication(_)))
     });
     fixture.run_for(100);
 
@@ -476,8 +481,62 @@ fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
     fixture.simulation.set_message_filter(|_, _| true);
     fixture.run_for(2_000);
 
-    let state = &fixture.list_order_statuses("a").last().unwrap().state;
-    assert_eq!(*state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
+    fixture.list_order_statuses("a").last().unwrap().state.clone()
+}
+
+#[test]
+fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
+    let state = submit_order_after_missed_publication(2);
+    assert_eq!(state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
+}
+
+#[test]
+#[should_panic(expected = "the order has traded outside the published collar")]
+fn sign_no_outdated_collar_after_a_start_beside_a_venue_that_missed_the_publication() {
+    let state = submit_order_after_missed_publication(1);
+    assert!(!matches!(state, OrderState::Traded(_)), "the order has traded outside the published collar");
+}
+
+#[test]
+fn trade_after_a_start_with_a_price_publisher_while_a_venue_is_down() {
+    let mut fixture = Fixture::new_funded(1);
+    change_market(&mut fixture, MarketChange::SetPricePublisher(derive_test_key("publisher")));
+    (0..7).for_each(|index| fixture.simulation.crash_node(get_decision_node(1, index)));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let mut order = create_order("a", MILLION, Mode::Proven);
+    order.lines[0].limit_price = fixture.get_bond().parse_price("110").ok();
+    settle_order(&mut fixture, &order, DEALERS[1]);
+}
+
+#[test]
+fn fetch_each_missed_publication_within_one_poll_while_most_decision_nodes_are_down() {
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    let publisher = derive_test_keys("publisher").signing_key;
+    change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
+    for (venue, index) in (0..7).map(|index| (1, index)).chain([(0, 0), (0, 1)]) {
+        fixture.simulation.crash_node(get_decision_node(venue, index));
+    }
+    let fetched_unix_ms = Rc::new(Cell::new(0));
+    let observed_unix_ms = fetched_unix_ms.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        if let Ok(MarketMessage::Publication(publication)) = envelope.decode()
+            && envelope.peer == gateway
+        {
+            observed_unix_ms.set(publication.published_unix_ms);
+        }
+        true
+    });
+    for unix_ms in 1..=20 {
+        let publication = fixture.network.market.sign_publication(Default::default(), unix_ms, &publisher);
+        let message = MarketMessage::Publication(publication.into());
+        for index in 4..7 {
+            let envelope = Envelope::new(get_decision_node(0, index), &message);
+            fixture.simulation.send_message(publisher.get_public_key(), envelope);
+        }
+        fixture.run_for(10_200);
+        assert_eq!(fetched_unix_ms.get(), unix_ms);
+    }
 }
 
 #[test]
