@@ -13,7 +13,7 @@ use crate::{accounts::AccountIndex, api::OrderAlias, context::Context};
 /// How many attempt lifetimes a record lasts: two for the next attempt to start, and one for its answer.
 const RETENTION_ATTEMPT_COUNT: u64 = 3;
 
-type OrderKey = (OrderAlias, AccountIndex);
+type CollisionKey = (OrderAlias, AccountIndex);
 
 struct Collision {
     /// The assets and the quantity of each line.
@@ -23,9 +23,9 @@ struct Collision {
 
 #[derive(Default)]
 pub(super) struct Collisions {
-    by_order: HashMap<OrderKey, Collision>,
+    by_order: HashMap<CollisionKey, Collision>,
     /// On ledger time, in order of insertion.
-    expiries: VecDeque<(u64, OrderKey)>,
+    expiries: VecDeque<(u64, CollisionKey)>,
 }
 
 fn list_lines(request: &Request) -> impl Iterator<Item = (LineAssets, u64)> {
@@ -34,7 +34,7 @@ fn list_lines(request: &Request) -> impl Iterator<Item = (LineAssets, u64)> {
 }
 
 impl Collisions {
-    pub fn insert_collision(&mut self, context: &Context, key: OrderKey, request: &Request) {
+    pub fn insert_collision(&mut self, context: &Context, key: CollisionKey, request: &Request) {
         let expiry_ms =
             context.estimate_ledger_time_ms() + RETENTION_ATTEMPT_COUNT * context.get_attempt_lifetime_ms();
         self.by_order.insert(key, Collision { lines: list_lines(request).collect(), expiry_ms });
@@ -42,7 +42,7 @@ impl Collisions {
     }
 
     /// Returns, once, whether a quote for the order has collided and `request` has the same lines.
-    pub fn take_collision(&mut self, key: &OrderKey, request: &Request) -> bool {
+    pub fn take_collision(&mut self, key: &CollisionKey, request: &Request) -> bool {
         self.by_order.remove(key).is_some_and(|collision| list_lines(request).eq(collision.lines))
     }
 
