@@ -291,12 +291,9 @@ impl Session {
         {
             (link.first_valid_test_request, link.is_test_request_open) = (sequence + 1, false);
             link.logon_buffer = None;
-            let skipped_range = self.first_unverified.take().map(|first| first..first.max(link.first_served));
             self.set_first_unconfirmed(sequence);
-            let skipped_reports = skipped_range.into_iter().flat_map(|range| self.reports.list_range(range));
-            for body in skipped_reports.map(|(_, report)| report.value.body.clone()).collect::<Vec<_>>() {
-                self.send_report(context, body, true);
-            }
+            self.repeat_skipped_reports(context);
+            self.first_unverified = None;
         }
     }
 }

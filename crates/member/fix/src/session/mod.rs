@@ -182,6 +182,13 @@ impl Session {
         self.link.is_some() && self.unconfirmed_count < REPORT_WINDOW
     }
 
+    /// Returns the reports since the start that precede this connection's Logon, and that the member has not requested.
+    fn list_skipped_reports(&self) -> impl Iterator<Item = &Body> {
+        (self.first_unverified.zip(self.link.as_ref()).into_iter())
+            .flat_map(|(first, link)| self.reports.list_range(first..first.max(link.first_served)))
+            .map(|(_, report)| &report.value.body)
+    }
+
     pub fn is_full(&self) -> bool {
         self.unconfirmed_count >= MAX_UNCONFIRMED_REPORTS
     }

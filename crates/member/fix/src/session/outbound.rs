@@ -40,6 +40,20 @@ impl Session {
 
     /// Sends a message that must arrive. While the member is logged off, it waits for the resend.
     pub fn send_report(&mut self, context: &mut Context, body: Body, is_possible_resend: bool) {
+        self.repeat_skipped_reports(context);
+        self.append_report(context, body, is_possible_resend);
+    }
+
+    /// Repeats the reports whose numbers an older disk may have reused, so that no later one overtakes them.
+    pub(super) fn repeat_skipped_reports(&mut self, context: &mut Context) {
+        let bodies: Vec<_> = self.list_skipped_reports().cloned().collect();
+        if !bodies.is_empty() {
+            self.first_unverified = self.link.as_ref().map(|link| link.first_served);
+            bodies.into_iter().for_each(|body| self.append_report(context, body, true));
+        }
+    }
+
+    fn append_report(&mut self, context: &mut Context, body: Body, is_possible_resend: bool) {
         let sequence = self.allocate_sequence();
         self.write_frame(context, &body, sequence, None, is_possible_resend);
         let message = SentMessage { body, sending_time: context.time.utc, is_possible_resend };

@@ -292,7 +292,8 @@ fn continue_the_open_orders_of_a_version_1_log() {
     fixture.restart_process();
     fixture.gateway.fail_order("accepted", Failure::NoTrade, true);
     fixture.log_on(&mut client, "");
-    fixture.expect_messages(&client, &["35=A", "150=4|11=accepted|38=100.00|58=no_trade"]);
+    fixture
+        .expect_messages(&client, &["35=A", "150=4|11=lost|97=Y", "150=4|11=accepted|38=100.00|58=no_trade"]);
 }
 
 /// Restarts on `log` with a gateway that has lost its orders and accepts any, and checks that A1 starts no auction.

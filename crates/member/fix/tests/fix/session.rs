@@ -332,6 +332,45 @@ fn repeat_the_reports_that_an_older_disk_sent_under_used_numbers() {
     }
 }
 
+/// Logs on to a gateway that has reported the provisional failure of `A1` as number 3 since its start.
+fn log_on_after_unseen_failure(update_order: impl FnOnce(&mut Fixture)) -> (Fixture, Peer) {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::Expired, false);
+    fixture.restart_process();
+    fixture.run_until_idle();
+    update_order(&mut fixture);
+    fixture.run_until_idle();
+    fixture.log_on(&mut client, "");
+    (fixture, client)
+}
+
+#[test]
+fn send_no_report_before_one_that_the_member_may_have_skipped() {
+    let (mut fixture, mut client) = log_on_after_unseen_failure(|fixture| {
+        fixture.gateway.get_status("A1").state = vireo_gateway::api::OrderState::Open;
+        fixture.gateway.start_trade("A1", "99.5");
+    });
+
+    fixture.expect_messages(&client, &["35=A", "150=6|97=Y", "150=F"]);
+    confirm_reports(&mut fixture, &mut client);
+    fixture.expect_messages(&client, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the final report is first")]
+fn resend_no_report_before_one_that_the_member_has_skipped() {
+    let (mut fixture, mut client) =
+        log_on_after_unseen_failure(|fixture| fixture.gateway.fail_order("A1", Failure::Expired, true));
+    fixture.expect_messages(&client, &["35=A"]);
+
+    fixture.send_message(&mut client, "35=2|7=4|16=0");
+
+    fixture.run_until_idle();
+    assert!(!fixture.take_messages(&client)[0].matches_pattern("150=4"), "the final report is first");
+}
+
 #[test]
 fn repeat_no_report_that_the_member_has_requested_after_a_restart() {
     let mut fixture = Fixture::new();
