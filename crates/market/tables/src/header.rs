@@ -162,7 +162,7 @@ impl Header {
     }
 
     /// Refuses a row above the header that looks like data under `delimiter`. Under another delimiter than the header's,
-    /// it must have a number, since a title's commas can give it the header's width.
+    /// it must have a number and be no prose, since a title's commas can give it the header's width.
     fn check_headerless_rows(
         &self,
         source: &Source,
@@ -177,7 +177,7 @@ impl Header {
             let is_full =
                 value_count >= MIN_DATA_ROW_VALUES || (value_count >= required_count.max(2) && is_adjacent());
             if is_full
-                && (delimiter == self.delimiter || self.has_number(record))
+                && (delimiter == self.delimiter || (self.has_number(record) && !is_prose(record)))
                 && (record.len() == self.names.len()
                     || (value_count >= MIN_DATA_ROW_VALUES && self.has_number(record)))
             {
@@ -222,6 +222,11 @@ impl Header {
         );
         source.create_row_error(offset, Some(index), message)
     }
+}
+
+/// Returns whether `record` has a space in its first cell, or after a delimiter.
+fn is_prose(record: &StringRecord) -> bool {
+    record[0].trim().contains(' ') || record.iter().any(|cell| cell.starts_with(' '))
 }
 
 /// Compares letters and digits only, so that `Order ID`, `order-id` and `orderId` all name `order_id`.

@@ -79,7 +79,13 @@ fn refuse_a_row_above_the_header_that_has_another_delimiter() {
         assert_eq!((error.line, error.column), (Some(1), Some(1)), "{error}");
         assert!(error.message.contains("above the header"), "{error}");
     }
-    for title in ["Orders, Friday, 2027", "Orders, Friday, January 8, 2027", "Orders|desk A|Friday"] {
+    for title in [
+        "Orders, Friday, 2027",
+        "Orders, Friday, January 8, 2027",
+        "Orders|desk A|Friday",
+        "Total face 1,000,000",
+        "Orders, total USD 12,500,000.00",
+    ] {
         assert_eq!(read_ids(&format!("{title}\nid;amount;price\nB;2;99\n"), &[]).unwrap(), ["B"], "{title}");
     }
 }
