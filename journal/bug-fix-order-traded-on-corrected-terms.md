@@ -8,8 +8,13 @@
 
 **Fix.** When the gateway applies a correction of either term, it fails each order in that bond that a front end has received until then as `refused`, also one that is submitted later. It ends the dealers' prices in it too.
 
-**Rejected.** Keeping the tags in the order would change the layout of two logs and of the fingerprint. Comparing the receipt with the correction's ledger time misses an order that a starting gateway checks under an outdated market.
+A correction that the gateway has at its start, or reads during its catch-up, is dated by its ledger time instead. The acceptor may have checked its held orders under an outdated market then, so it makes those stale that state a corrected term.
 
-**Cost.** FIX orders and prices that state neither tag end too. The time of the correction is not logged, so a crash directly after it, before the failure's log entry or a held order's submission, lets that order resume. That was not reproduced.
+**Failed attempt.** At first only the time of applying a correction counted. An independent model tester showed that a gateway which caught up on an old one refused new orders, and that one which started with it resumed an earlier order.
 
-**Tests.** `refuse_only_the_front_ends_orders_from_before_a_correction_of_the_maturity` and `apply_no_price_after_a_correction_of_the_maturity`.
+**Rejected.** Keeping the tags in the order would change the layout of two logs and of the fingerprint.
+
+**Cost.** Open FIX orders and prices that state neither tag end too. A halt after a correction makes it count as that much later, which can refuse the FIX orders of that time.
+
+**Tests.** `refuse_only_the_front_ends_orders_from_before_a_correction_of_the_maturity`, `date_a_correction_that_a_gateway_has_missed_by_the_ledger`,
+`reject_a_held_order_only_if_the_catch_up_corrects_a_term_that_it_states` and `apply_no_price_after_a_correction_of_the_maturity`.

@@ -139,7 +139,11 @@ impl Acceptor {
     /// Continues under a later market, and opens a session for each newly hosted member.
     pub fn set_directory(&mut self, Directory { market, credentials }: Directory) {
         self.context.instruments = Instruments::new(&market);
-        (self.context.market, self.credentials) = (market, credentials);
+        let previous_market = std::mem::replace(&mut self.context.market, market);
+        self.members
+            .iter_mut()
+            .for_each(|member| member.stop_outdated_orders(&mut self.context, &previous_market));
+        self.credentials = credentials;
         self.add_members();
     }
 

@@ -37,5 +37,5 @@ pub use auctions::{AUCTION_DIRECTORY, find_match_notices};
 pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;
-pub use orders::validate_order;
+pub use orders::{is_bond_corrected, validate_order};
 pub use storage::{abandon_open_orders, check_log_segments};

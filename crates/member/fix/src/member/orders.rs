@@ -15,8 +15,11 @@ use std::{
     sync::Arc,
 };
 
-use vireo_gateway::api::{ApiError, Call, ErrorCode, Failure, NewOrder, OrderState, Reply};
-use vireo_market::MemberId;
+use vireo_gateway::{
+    api::{ApiError, Call, ErrorCode, Failure, NewOrder, NewOrderLine, OrderState, Reply},
+    is_bond_corrected,
+};
+use vireo_market::{Market, MemberId};
 use vireo_protocol::Nullifier;
 
 use super::{CATCHING_UP_TEXT, Member, Query, StoredOrder, stored_order::Phase};
@@ -53,6 +56,8 @@ struct OpenOrder {
     early_failure: Option<Failure>,
     /// Whether the answer to a query would overtake the order's fill or final report.
     has_deferred_queries: bool,
+    /// Whether its message has stated a coupon rate or a maturity date, which `stored` does not keep.
+    has_bond_terms: bool,
 }
 
 impl OpenOrder {
@@ -66,6 +71,7 @@ impl OpenOrder {
             has_equal_terms: None,
             early_failure: None,
             has_deferred_queries: false,
+            has_bond_terms: false,
         }
     }
 
@@ -192,6 +198,9 @@ impl Member {
                     self.refuse_request(context, message, "the gateway is overloaded");
                 } else {
                     self.queue_order(context, nullifier, StoredOrder::new(order_id, Some(order)));
+                    let has_bond_terms = (TIME_DEPENDENT_TAGS.into_iter())
+                        .any(|tag| tag != tag::TRADE_DATE && !matches!(message.find_bytes(tag), Ok(None)));
+                    self.orders.open.entry(nullifier).and_modify(|open| open.has_bond_terms = has_bond_terms);
                 }
                 return Ok(());
             }
@@ -245,6 +254,29 @@ impl Member {
                 order.lifetime_ms = order.lifetime_ms.map(|lifetime_ms| lifetime_ms.saturating_sub(lag_ms));
                 self.store_order(context, nullifier, stored);
             }
+        }
+    }
+
+    /// Makes each waiting order stale whose stated terms of a bond are those of `previous_market` only.
+    pub fn stop_outdated_orders(&mut self, context: &mut Context, previous_market: &Market) {
+        let is_corrected = |line: &NewOrderLine| {
+            is_bond_corrected(
+                previous_market.get_instrument(&line.instrument),
+                &context.market,
+                &line.instrument,
+            )
+        };
+        let outdated_orders: Vec<_> = (self.orders.open.iter())
+            .filter(|(_, open)| {
+                open.has_bond_terms
+                    && open.call_id.is_none()
+                    && open.stored.value.phase == Phase::Unacknowledged
+            })
+            .map(|(nullifier, open)| (*nullifier, (*open.stored.value).clone()))
+            .filter(|(_, stored)| stored.order.iter().flat_map(|order| &order.lines).any(is_corrected))
+            .collect();
+        for (nullifier, stored) in outdated_orders {
+            self.store_order(context, nullifier, stored.into_stale());
         }
     }
 

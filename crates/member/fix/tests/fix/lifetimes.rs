@@ -423,6 +423,34 @@ fn date_an_order_by_the_ledger_if_the_host_clock_is_behind() {
 }
 
 #[test]
+fn reject_a_held_order_only_if_the_catch_up_corrects_a_term_that_it_states() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.gateway.is_catching_up = true;
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=stated|223=3.875"));
+    fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=plain"));
+    fixture.expect_messages(&client, &["35=A"]);
+
+    fixture.change_market(|spec| {
+        for instrument in &mut spec.instruments {
+            if let vireo_market::InstrumentKind::Bond(bond) = &mut instrument.kind {
+                bond.coupon_percent = "2.25".parse().unwrap();
+            }
+        }
+    });
+    fixture.gateway.is_catching_up = false;
+
+    fixture.run_until_idle();
+    let messages = fixture.take_messages(&client);
+    for pattern in ["150=8|11=stated", "150=0|11=plain"] {
+        assert!(messages.iter().any(|message| message.matches_pattern(pattern)), "{pattern}: {messages:?}");
+    }
+    assert_eq!(messages.len(), 2);
+}
+
+#[test]
 fn end_an_order_with_its_trade_date() {
     for (remaining_ms, report, lifetime_ms) in [
         (30_000, "150=0", None),

@@ -9,7 +9,7 @@ use vireo_protocol::{Configuration, Event, PaymentKind};
 use vireo_runtime::Effects;
 
 use super::GatewayCore;
-use crate::{accounts::BOND_ACCOUNT, api::MembersFile, context::Completion};
+use crate::{accounts::BOND_ACCOUNT, api::MembersFile, context::Completion, orders::is_bond_corrected};
 
 impl MarketCore for GatewayCore {
     const NEEDS_CURRENT_PRICES: bool = true;
@@ -41,12 +41,8 @@ impl MarketCore for GatewayCore {
 
 /// Returns the bonds that have another coupon rate or maturity date in `market` than in `previous_market`.
 fn list_corrected_bonds(previous_market: &Market, market: &Market) -> BTreeSet<InstrumentId> {
-    let find_terms = |market: &Market, id| {
-        let bond = market.get_instrument(id)?.get_bond_terms()?;
-        Some((bond.coupon_percent, bond.maturity_date))
-    };
     (market.history.superseded_terms.keys())
-        .filter(|id| find_terms(previous_market, id) != find_terms(market, id))
+        .filter(|id| is_bond_corrected(previous_market.get_instrument(id), market, id))
         .cloned()
         .collect()
 }

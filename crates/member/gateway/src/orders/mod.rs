@@ -36,7 +36,7 @@ pub(crate) use revocation::{MATCH_GRACE_MS, RevocationId};
 pub(crate) use signing::{AttemptId, SignedAttempt, WALL_TIME_MARGIN_MS};
 use signing::{Signing, UnsignedAttempt};
 use terms::validate_hosted_order;
-pub use terms::validate_order;
+pub use terms::{is_bond_corrected, validate_order};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     InstrumentId, Unmatched,
@@ -319,8 +319,10 @@ impl Orders {
     }
 
     /// Refuses the orders in `corrected_bonds` whose terms a front end has checked against the earlier listing.
+    ///
+    /// A correction that arrives during the catch-up can be old, and the front end still holds its new orders then.
     pub fn handle_corrections(&mut self, context: &mut Context, corrected_bonds: &BTreeSet<InstrumentId>) {
-        if corrected_bonds.is_empty() {
+        if corrected_bonds.is_empty() || context.complete.is_none() {
             return;
         }
         let unix_ms = self.estimate_receipt_time_ms(context);
@@ -338,10 +340,19 @@ impl Orders {
     /// Returns whether a front end has received `order` before a correction of one of its bonds. A FIX order can state the
     /// corrected terms, and `NewOrder` does not keep them. A correction time in the future is from before a clock step.
     fn precedes_correction(&self, context: &Context, order: &NewOrder) -> bool {
-        let mut times_ms =
-            order.lines.iter().filter_map(|line| self.correction_times_ms.get(&line.instrument));
-        order.received_unix_ms.is_some_and(|received_ms| {
-            times_ms.any(|time_ms| (received_ms..=self.estimate_receipt_time_ms(context)).contains(time_ms))
+        let Some(received_ms) = order.received_unix_ms else { return false };
+        let (market, unix_ms) = (&context.market, self.estimate_receipt_time_ms(context));
+        order.lines.iter().map(|line| &line.instrument).any(|id| {
+            let mut listings = market.history.superseded_terms.get(id).into_iter().flatten();
+            // Ledger time never runs faster than Unix time, so this is no earlier than the correction.
+            let ledger_correction_ms = (listings
+                .rfind(|terms| is_bond_corrected(Some(&terms.instrument), market, id)))
+            .map(|terms| {
+                unix_ms
+                    .saturating_sub(context.estimate_ledger_time_ms().saturating_sub(terms.superseded_at_ms))
+            });
+            (ledger_correction_ms.iter().chain(self.correction_times_ms.get(id)))
+                .any(|time_ms| (received_ms..=unix_ms).contains(time_ms))
         })
     }
 

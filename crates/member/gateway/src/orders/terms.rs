@@ -1,7 +1,7 @@
 //! Validates an order against the market.
 
 use vireo_crypto::PublicKey;
-use vireo_market::{MAX_AMOUNT, MAX_REFERENCE_BYTES, Market, MemberId, MemberRole};
+use vireo_market::{Instrument, InstrumentId, MAX_AMOUNT, MAX_REFERENCE_BYTES, Market, MemberId, MemberRole};
 use vireo_protocol::{
     Configuration, check_count,
     limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
@@ -30,6 +30,14 @@ pub(super) fn list_open_dealers(
         .filter(|dealer| !dealer.is_suspended)
         .map(|dealer| dealer.address.account)
         .filter(move |account| account != client)
+}
+
+/// Returns whether the bond `id` has another coupon rate or maturity date in `market` than in `previous_listing`.
+pub fn is_bond_corrected(previous_listing: Option<&Instrument>, market: &Market, id: &InstrumentId) -> bool {
+    let find_terms = |listing: Option<&Instrument>| {
+        listing?.get_bond_terms().map(|bond| (bond.coupon_percent, bond.maturity_date))
+    };
+    find_terms(previous_listing) != find_terms(market.get_instrument(id))
 }
 
 /// Returns the limit that each line of `order` signs, if the order is valid for a hosted account.

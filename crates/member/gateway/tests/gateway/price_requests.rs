@@ -190,6 +190,29 @@ fn refuse_only_the_front_ends_orders_from_before_a_correction_of_the_maturity() 
 }
 
 #[test]
+fn date_a_correction_that_a_gateway_has_missed_by_the_ledger() {
+    let mut fixture = Fixture::new_funded(3);
+    let receive_order = |fixture: &Fixture, order_id| NewOrder {
+        received_unix_ms: Some(fixture.simulation.get_time_ms()),
+        ..create_long_order(order_id)
+    };
+    fixture.run_for(1_000);
+    let earlier_order = receive_order(&fixture, "earlier");
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(1_000);
+    extend_maturity(&mut fixture);
+    let later_order = receive_order(&fixture, "later");
+
+    // The host's clock is behind, so the gateway's time is the ledger's.
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.submit_order(&earlier_order).unwrap();
+    fixture.submit_order(&later_order).unwrap();
+
+    assert_eq!(fixture.wait_for_failure("earlier"), Failure::Refused);
+    fixture.wait_for_settlement("later", DEALERS[1]);
+}
+
+#[test]
 fn apply_no_price_after_a_correction_of_the_maturity() {
     let mut fixture = Fixture::new_funded(3);
     for dealer in DEALERS {
