@@ -219,11 +219,13 @@ impl Auctioneer {
         gateway: PublicKey,
         mut timeouts: Vec<(Digest, Response)>,
     ) {
-        timeouts.retain(|(order_digest, _)| {
-            self.book.get(order_digest).is_some_and(|tracked| {
-                self.repeats.find_cause(context, *order_digest, tracked.get_order())
-                    == Some(RepeatCause::ImminentDeadline)
-            })
+        // A quote that counted only for these orders would let a dealer charge urgent clients more.
+        timeouts.retain(|(order_digest, response)| {
+            response.is_timeout()
+                && self.book.get(order_digest).is_some_and(|tracked| {
+                    self.repeats.find_cause(context, *order_digest, tracked.get_order())
+                        == Some(RepeatCause::ImminentDeadline)
+                })
         });
         self.handle_responses(context, gateway, timeouts);
     }

@@ -4,7 +4,7 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_decision::peer::PeerMessage;
 use vireo_market::{
     Auction, Quote, Response,
-    messages::{OrderRefusal, ToVenue},
+    messages::{OrderRefusal, RepeatCause, ToVenue},
 };
 use vireo_protocol::{Side, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
@@ -198,4 +198,21 @@ fn refuse_promptly_under_overload_if_a_gateway_ignores_its_credit() {
     for order in refused {
         assert!(matches!(order.refusal, Some(OrderRefusal::Busy { .. })) && order.latency_ms < Some(10));
     }
+}
+
+#[test]
+fn ignore_a_quote_that_a_gateway_sends_for_imminent_deadlines_only() {
+    let mut fixture = Fixture::new(1);
+    let auction = fixture.create_auction();
+    // The best dealer, `dealer-1`, sends nothing else.
+    let order_digest = fixture.submit_order(&auction, &[10, DEAD_GATEWAY_MS, 20]);
+    let repeating = ToVenue::Repeating { order_digest, cause: RepeatCause::ImminentDeadline };
+    (0..7).for_each(|member| fixture.send(get_gateway_key("client-0"), member, &repeating));
+    fixture.run_for(100);
+
+    let quote = Response::Quote(get_quote_mut(&mut auction.clone(), "dealer-1").clone());
+    fixture.send(get_gateway_key("dealer-1"), 0, &ToVenue::Withheld(vec![(order_digest, quote)]));
+    fixture.wait_for_outcomes(5_000);
+
+    fixture.assert_decided_as(order_digest, &omit_response(&auction, "dealer-1"));
 }
