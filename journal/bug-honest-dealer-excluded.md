@@ -17,7 +17,7 @@ the outcome of its order's earlier match, because the client's gateway may read 
 **Cost.** A split for each asset of a repeated quote, whose time was not measured. A modified gateway could fail the first match of every order without
 being excluded, which [a later fix](bug-unfunded-first-quotes-unpenalized.md) limits. A dealer whose notes never exist is excluded after 4 refusals instead of 5.
 
-**Open.** Two overlapping orders on a single note still collide, which costs one auction and not the price. `refuse_no_quote_of_two_small_orders_on_a_single_note` is expected to fail. `refuse_no_quote_of_two_small_orders_on_a_single_note` is expected to fail.
+**Open.** Two overlapping orders on a single note still collide, which costs one auction and not the price. `refuse_no_quote_of_two_small_orders_on_a_single_note` is expected to fail.
 
 **Tests.** In `spoiled_attempts/penalties.rs`: `keep_asking_a_dealer_that_can_fill_only_one_of_two_simultaneous_orders`,
 `refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding` and `split_a_free_note_instead_of_reusing_the_lease_of_an_open_auction`.

@@ -169,42 +169,35 @@ fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
     }
 }
 
-#[test]
-fn export_a_command_key_beside_a_pem_file_but_not_beside_a_damaged_key() {
+/// Checks that an export succeeds beside `tls_key`, and fails once the command key has the content `damaged_key`.
+fn check_export_beside_tls_key(tls_key: &[u8], damaged_key: &[u8]) {
     let directory = tempfile::tempdir().unwrap();
     let (mut config, secret) = (create_config(directory.path()), Secret::from_bytes([3; 32]));
     config.operator_key = Some(vireo_crypto::SigningKey::from_secret(&secret).get_public_key());
     let get_path = |name| directory.path().join(name);
     std::fs::create_dir(get_path("keys")).unwrap();
     write_key_file(get_path("keys/operator.key"), &secret).unwrap();
-    std::fs::write(get_path("keys/tls.key"), "-----BEGIN PRIVATE KEY-----\n").unwrap();
+    std::fs::write(get_path("keys/tls.key"), tls_key).unwrap();
 
     let fields = export_keys(&config, &secret, &get_path("first.keys")).unwrap();
 
     assert_eq!(fields, ["key_file", "command keys"]);
-    std::fs::write(get_path("keys/operator.key"), "03").unwrap();
+    std::fs::write(get_path("keys/operator.key"), damaged_key).unwrap();
     assert!(export_keys(&config, &secret, &get_path("second.keys")).is_err());
 }
 
 #[test]
+fn export_a_command_key_beside_a_pem_file_but_not_beside_a_damaged_key() {
+    check_export_beside_tls_key(b"-----BEGIN PRIVATE KEY-----\n", b"03");
+}
+
+#[test]
 fn export_a_command_key_beside_a_der_file_but_not_beside_a_key_with_a_flipped_bit() {
-    let directory = tempfile::tempdir().unwrap();
-    let (mut config, secret) = (create_config(directory.path()), Secret::from_bytes([3; 32]));
-    config.operator_key = Some(vireo_crypto::SigningKey::from_secret(&secret).get_public_key());
-    let get_path = |name| directory.path().join(name);
-    std::fs::create_dir(get_path("keys")).unwrap();
-    write_key_file(get_path("keys/operator.key"), &secret).unwrap();
     // An Ed25519 key in PKCS #8.
     let prefix = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
-    std::fs::write(get_path("keys/tls.key"), [&prefix[..], &[0xff; 32]].concat()).unwrap();
-
-    let fields = export_keys(&config, &secret, &get_path("first.keys")).unwrap();
-
-    assert_eq!(fields, ["key_file", "command keys"]);
-    let mut content = std::fs::read(get_path("keys/operator.key")).unwrap();
-    content[1] ^= 0x80;
-    std::fs::write(get_path("keys/operator.key"), content).unwrap();
-    assert!(export_keys(&config, &secret, &get_path("second.keys")).is_err());
+    let mut damaged_key = b"03".repeat(32);
+    damaged_key[1] ^= 0x80;
+    check_export_beside_tls_key(&[&prefix[..], &[0xff; 32]].concat(), &damaged_key);
 }
 
 #[test]
