@@ -266,8 +266,12 @@ impl WallClock {
             } else {
                 excess_ms / header.height.saturating_sub(previous.height).max(1)
             };
-            // A timestamp falls only if the nodes' clocks have stepped back.
+            let matches_host_clock = self.host_clock.is_some_and(|get_unix_time_ms| {
+                get_unix_time_ms(now_ms).abs_diff(header.wall_time_ms) <= MAX_UNAUDITED_STEP_BACK_MS
+            });
+            // A timestamp falls only if the nodes' clocks have stepped back. After a gap, only the host's clock shows that.
             let is_old = previous.height > 0
+                && !matches_host_clock
                 && header.wall_time_ms > previous.wall_time_ms
                 && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS + self.compute_max_delay_ms() < time_ms;
             let header_count = self.halted_start.map_or(0, |(header_count, ..)| header_count + 1);
@@ -331,6 +335,21 @@ mod tests {
         assert_eq!(record_header(60_500, 1_010_500), 1_010_500);
         assert_eq!(record_header(90_000, 1_011_000), 1_040_000);
         assert_eq!(record_header(90_500, 1_000_000), 1_000_000);
+    }
+
+    #[test]
+    fn follow_a_step_back_during_a_halt_at_once_if_the_host_clock_has_it_too() {
+        for (wall_time_ms, expected_time_ms) in
+            [(1_001_400, 1_001_400), (1_000_100, 1_006_500), (1_003_000, 1_006_500)]
+        {
+            // The host's clock has stepped back by 5 s.
+            let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 995_000), ..WallClock::default() };
+            clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
+
+            clock.record_header(6_500, &Header { height: 2, wall_time_ms, ..Header::default() });
+
+            assert_eq!(clock.estimate_time_ms(6_500), expected_time_ms);
+        }
     }
 
     #[test]
