@@ -14,6 +14,7 @@ The restore now makes each open order in the FIX log stale. Another tester found
 
 **Failures.** A tester of the operator's tools found that `150=6` and `150=4` of an order that was open at the backup were repeated without `97=Y`. They now have it
 (`mark_the_failure_of_an_order_from_a_backup_as_a_possible_resend`). Such a copy has the order's ClOrdID, and can have the reason `refused`, since a cancellation after the backup was lost with the disk.
+Nothing else holds that ClOrdID, and a new ExecID would be booked as a second event, so `repeat_the_id_of_a_cancellation_that_followed_the_backup` is expected to fail.
 
 **Sessions that the backup lacks.** One whose first Logon followed the backup looked like a new one, as a third tester showed. The restore now logs the backup's time, and every session without a cursor starts there, as a replay.
 The record belongs to no member, so that the restore needs no members file and also covers a member that was admitted after the backup.

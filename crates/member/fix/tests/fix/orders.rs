@@ -417,6 +417,28 @@ fn mark_the_failure_of_an_order_from_a_backup_as_a_possible_resend() {
 }
 
 #[test]
+#[should_panic(expected = "the copy has another ClOrdID")]
+fn repeat_the_id_of_a_cancellation_that_followed_the_backup() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    let backup = fixture.log.clone();
+    fixture.send_message(&mut client, "35=F|11=C1|41=A1");
+    fixture.expect_messages(&client, &["150=6|11=C1"]);
+    fixture.gateway.fail_order("A1", Failure::Cancelled, true);
+    let original = fixture.expect_messages(&client, &["150=4|11=C1"]).remove(0);
+    fixture.log = backup;
+
+    restore_backup(&mut fixture, 0);
+
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    let pattern = format!("150=4|97=Y|17={}", original.get_value(17));
+    let copy = fixture.expect_messages(&client, &["35=A", "150=0", &pattern]).remove(2);
+    assert_eq!(copy.get_value(11), "C1", "the copy has another ClOrdID");
+}
+
+#[test]
 fn start_no_order_from_the_log_of_a_backup() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);

@@ -191,19 +191,21 @@ fn refuse_only_the_front_ends_orders_from_before_a_correction_of_the_maturity() 
 
 #[test]
 fn date_a_correction_that_a_gateway_has_missed_by_the_ledger() {
+    const RESTART_TIME_MS: u64 = 20_000;
     let mut fixture = Fixture::new_funded(3);
     let receive_order = |fixture: &Fixture, order_id| NewOrder {
         received_unix_ms: Some(fixture.simulation.get_time_ms()),
         ..create_long_order(order_id)
     };
-    fixture.run_for(1_000);
+    fixture.run_for(RESTART_TIME_MS - 6_000 - fixture.simulation.get_time_ms());
     let earlier_order = receive_order(&fixture, "earlier");
     fixture.simulation.crash_node(get_gateway(CLIENT));
     fixture.run_for(1_000);
     extend_maturity(&mut fixture);
     let later_order = receive_order(&fixture, "later");
+    fixture.run_for(RESTART_TIME_MS - fixture.simulation.get_time_ms());
 
-    // The host's clock is behind, so the gateway's time is the ledger's.
+    fixture.host_clock.set(|now_ms| RESTART_TIME_MS + now_ms);
     fixture.simulation.restart_node(get_gateway(CLIENT));
     fixture.submit_order(&earlier_order).unwrap();
     fixture.submit_order(&later_order).unwrap();
