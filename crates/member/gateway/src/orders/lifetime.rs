@@ -284,6 +284,18 @@ impl WallClock {
         }
     }
 
+    pub fn is_header_old(&self) -> bool {
+        self.halted_start.is_some()
+    }
+
+    /// Takes an old header as recent after all if the settlement nodes' clocks, at `committee_time_ms`, have stepped back to it.
+    pub fn check_step_back(&mut self, now_ms: u64, committee_time_ms: u64) {
+        let (header, arrival_ms) = &self.sample;
+        if committee_time_ms <= header.wall_time_ms + (now_ms - arrival_ms) + MAX_UNAUDITED_STEP_BACK_MS {
+            self.halted_start = None;
+        }
+    }
+
     pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
         let (wall_time_ms, local_ms) = match self.halted_start {
             Some((_, start_ms, local_ms)) => (start_ms, local_ms),
@@ -349,6 +361,19 @@ mod tests {
             clock.record_header(6_500, &Header { height: 2, wall_time_ms, ..Header::default() });
 
             assert_eq!(clock.estimate_time_ms(6_500), expected_time_ms);
+        }
+    }
+
+    #[test]
+    fn follow_a_step_back_during_a_halt_once_the_nodes_have_stated_their_clocks() {
+        let mut clock = WallClock::default();
+        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
+        clock.record_header(22_000, &Header { height: 2, wall_time_ms: 1_002_000, ..Header::default() });
+
+        for (committee_time_ms, expected_time_ms) in [(1_022_100, 1_022_100), (1_002_300, 1_002_100)] {
+            clock.check_step_back(22_100, committee_time_ms);
+
+            assert_eq!(clock.estimate_time_ms(22_100), expected_time_ms);
         }
     }
 

@@ -269,7 +269,15 @@ impl Orders {
             header,
             context.complete.map_or(0, |complete| complete.height),
         ) {
+            let was_header_old = self.wall_clock.is_header_old();
             self.wall_clock.record_header(now_ms, header);
+            if self.wall_clock.is_header_old() && !was_header_old {
+                // Each node states its clock in its next list.
+                context.replicas.client.invalidate_versions();
+            }
+        }
+        if self.wall_clock.is_header_old() {
+            self.wall_clock.check_step_back(now_ms, context.estimate_committee_time_ms());
         }
         self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();
         if self.start_height.is_none() {
