@@ -41,6 +41,20 @@ pub(super) struct Dealers {
     pub members: HashMap<MemberId, (u32, GatewayClient)>,
 }
 
+/// Returns the record of a dealer's event, if the checker needs it.
+fn create_event_record(member: MemberId, kind: EventKind) -> Option<HistoryRecord> {
+    match kind {
+        EventKind::Trade(status) if status.is_final() => Some(HistoryRecord::Trade { member, status }),
+        EventKind::Quote {
+            request_id,
+            order_alias,
+            state: state @ (QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_)),
+            ..
+        } => Some(HistoryRecord::QuoteEnded { member, order_alias, request_id, state }),
+        _ => None,
+    }
+}
+
 impl Dealers {
     /// Records `item` unless it is a client's status. Returns it if it is a request, which the caller must answer.
     pub fn handle_item(
@@ -50,21 +64,12 @@ impl Dealers {
     ) -> anyhow::Result<Option<(MemberId, QuoteRequest)>> {
         let record = match item {
             StreamItem::Reset => HistoryRecord::StreamReset { gateway: gateway.to_owned() },
-            StreamItem::Event(MemberEvent { member, kind, .. }) => match kind {
-                EventKind::Request(request) => return Ok(Some((member, request))),
-                EventKind::Trade(status) if status.is_final() => HistoryRecord::Trade { member, status },
-                EventKind::Quote {
-                    request_id,
-                    order_alias,
-                    state: state @ (QuoteState::Lost | QuoteState::Late),
-                    ..
-                } => HistoryRecord::QuoteEnded { member, order_alias, request_id, state },
-                EventKind::Order(_)
-                | EventKind::Trade(_)
-                | EventKind::Quote { .. }
-                | EventKind::Payment { .. } => {
-                    return Ok(None);
-                }
+            StreamItem::Event(MemberEvent { member, kind: EventKind::Request(request), .. }) => {
+                return Ok(Some((member, request)));
+            }
+            StreamItem::Event(MemberEvent { member, kind, .. }) => match create_event_record(member, kind) {
+                Some(record) => record,
+                None => return Ok(None),
             },
         };
         self.history.append_record(record)?;
@@ -138,5 +143,24 @@ impl Drop for PendingAnswer<'_> {
                 tracing::warn!(%error, "cannot record an unanswered request");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_crypto::Digest;
+    use vireo_gateway::api::DeclineReason;
+
+    use super::*;
+
+    #[test]
+    fn record_the_decline_of_a_quote_that_has_waited_for_notes() {
+        let (member, order_alias) = ("dealer".parse::<MemberId>().unwrap(), "00".repeat(9).parse().unwrap());
+        let (request_id, state) = (Digest::default(), QuoteState::Declined(DeclineReason::Reserved));
+        let event = EventKind::Quote { request_id, order_alias, state, cover_prices: Vec::new() };
+
+        let record = create_event_record(member.clone(), event);
+
+        assert_eq!(record, Some(HistoryRecord::QuoteEnded { member, order_alias, request_id, state }));
     }
 }
