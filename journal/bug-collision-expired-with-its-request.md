@@ -15,3 +15,15 @@ The same workload passed on an idle machine. At 3,600 orders/s, an instrumented 
 **Cost.** One small record for each refusal. A client can delay the use of a collision's exclusive notes by that time, instead of by one lifetime.
 
 **Test.** `refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired` had three second refusals without the fix.
+
+## Open
+
+A dealer is still left out of an order after six refusals, or after two near its deadline, and a restart of its gateway drops its collisions.
+After the fix, the workload above had no wrong winner at 3,000 orders/s, and 1,289 refusals. That run was less overloaded than the first.
+
+**Failed attempt.** Refusals for spent notes no longer counted towards the six. The honest case then traded at the best quote, but a dealer that names missing notes spoiled all nine attempts of two existing tests,
+and could have held the order until it expired. The client's gateway sees the same refusal from both, so any limit can cost a price, and no limit lets a dealer stop an order.
+
+**Rejected, not built.** Logging collisions would not cover a restart before the refusal: no quote is logged, so the new process cannot tell which order a refusal concerns.
+
+`keep_the_best_quote_of_a_dealer_whose_notes_are_refused_six_times_under_overload` and `refuse_no_repeated_quote_of_a_dealer_whose_gateway_restarts_after_the_first_refusal` are expected to fail.

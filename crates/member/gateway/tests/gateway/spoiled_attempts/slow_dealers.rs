@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use vireo_gateway::api::*;
 use vireo_protocol::{Event, Mode, Refusal};
 
-use crate::fixture::*;
+use crate::{fixture::*, late_quotes::create_overloaded_fixture};
 
-#[test]
-fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired() {
+/// Sends overlapping orders to a slow dealer with one note, whose gateway restarts at `restart_ms`.
+fn check_repeated_quotes(restart_ms: Option<u64>) {
     const ORDER_COUNT: usize = 4;
     const ANSWER_DELAY_MS: u64 = 8_500;
     let mut fixture = Fixture::with_quote_timeout(5, 10_000).fund_members();
@@ -22,6 +22,9 @@ fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has
     let (mut event_count, mut due_requests) = (0, VecDeque::new());
     for time_ms in (0..45_000).step_by(50) {
         fixture.run_for(50);
+        if restart_ms == Some(time_ms) {
+            fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+        }
         for event in &fixture.events[std::mem::replace(&mut event_count, fixture.events.len())..] {
             if let EventKind::Request(request) = &event.kind
                 && event.member == member
@@ -41,4 +44,29 @@ fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has
     assert!(fixture.count_refusals() > 0);
     assert_eq!(fixture.count_events(is_repeated), 0, "a repeated quote is refused");
     (0..ORDER_COUNT).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
+}
+
+#[test]
+fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired() {
+    check_repeated_quotes(None);
+}
+
+#[test]
+#[should_panic(expected = "a repeated quote is refused")]
+fn refuse_no_repeated_quote_of_a_dealer_whose_gateway_restarts_after_the_first_refusal() {
+    check_repeated_quotes(Some(10_000));
+}
+
+#[test]
+#[should_panic(expected = "a worse quote has won")]
+fn keep_the_best_quote_of_a_dealer_whose_notes_are_refused_six_times_under_overload() {
+    let mut fixture = create_overloaded_fixture();
+    super::spoil_quotes(&mut fixture, 6);
+
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+
+    let OrderState::Traded(trade) = fixture.wait_for_state("a", OrderStatus::is_final) else {
+        panic!("the order has failed")
+    };
+    assert_eq!(trade.counterparty, Some(parse_member(DEALERS[1])), "a worse quote has won");
 }
