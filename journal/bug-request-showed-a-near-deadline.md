@@ -12,7 +12,8 @@ which it tells decision nodes alone. The flag is gone, and stored requests keep 
 **A regression.** The venue first took any response from that message. An independent model tester's modified gateway put a dearer quote there, which only urgent orders then got.
 It now takes only a timeout (`ignore_a_quote_that_a_gateway_sends_for_imminent_deadlines_only`).
 
-**Remains, by reading.** A dealer that gives no answer can tell from the venue's repeated requests whether the order had the time to wait for it. It then has no part in an urgent order's auction. Any rule that waits only while the order has the time shows that.
+**Remains.** A dealer that gives no answer can tell from the venue's repeated requests whether the order had the time to wait for it. It then has no part in an urgent order's auction. Any rule that waits only while the order has the time shows that.
+`ask_a_withholding_gateway_equally_often_whatever_the_deadline` is expected to fail.
 
 **Cost.** One signature for each copy of a withheld request. A lying coordinator can use that timeout for any order. It could already close such an auction without the dealer, since no signer got a response either, but only after their wait.
 As in every release, a request's expiry still shows an order with under the quote timeout plus 6 s left.

@@ -1,10 +1,12 @@
 //! Invalid input and overload.
 
+use std::{cell::Cell, rc::Rc};
+
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_decision::peer::PeerMessage;
 use vireo_market::{
     Auction, Quote, Response,
-    messages::{OrderRefusal, RepeatCause, ToVenue},
+    messages::{OrderRefusal, RepeatCause, ToMember, ToVenue},
 };
 use vireo_protocol::{Side, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
@@ -215,4 +217,33 @@ fn ignore_a_quote_that_a_gateway_sends_for_imminent_deadlines_only() {
     fixture.wait_for_outcomes(5_000);
 
     fixture.assert_decided_as(order_digest, &omit_response(&auction, "dealer-1"));
+}
+
+#[test]
+#[should_panic(expected = "the repeated requests show the urgency")]
+fn ask_a_withholding_gateway_equally_often_whatever_the_deadline() {
+    let [urgent_count, other_count] =
+        [RepeatCause::ImminentDeadline, RepeatCause::NearDeadline].map(|cause| {
+            let (mut fixture, gateway) = (Fixture::new(1), get_gateway_key("dealer-1"));
+            let request_count = Rc::new(Cell::new(0));
+            let counter = request_count.clone();
+            fixture.set_tamper(move |_, envelope| {
+                let is_request =
+                    envelope.peer == gateway && matches!(envelope.decode(), Ok(ToMember::Requests(_)));
+                counter.set(counter.get() + usize::from(is_request));
+                true
+            });
+            let order_digest = fixture.submit_bond_order(&[10, DEAD_GATEWAY_MS, 20]);
+            let repeating = ToVenue::Repeating { order_digest, cause };
+            (0..7).for_each(|member| fixture.send(get_gateway_key("client-0"), member, &repeating));
+            fixture.run_for(100);
+
+            let timeout =
+                vireo_prover::create_timeouts(&[(&derive_test_keys("dealer-1"), order_digest)]).remove(0);
+            fixture.send(gateway, 0, &ToVenue::Withheld(vec![(order_digest, timeout)]));
+            fixture.wait_for_outcomes(5_000);
+            request_count.get()
+        });
+
+    assert_eq!(urgent_count, other_count, "the repeated requests show the urgency");
 }
