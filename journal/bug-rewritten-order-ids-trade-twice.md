@@ -22,8 +22,9 @@ So did `Zürich-1` as `ZÃ¼rich-1`, and `注文-1` as `??-1`. The other languag
 **Fix.** It also refuses the originals: a month's number with a day or a year, and a number with a trailing minus. The list stays for the files that an earlier release has submitted.
 An id with `?` or U+FFFD is refused, and so is one whose Windows-1252 bytes are UTF-8.
 
-**Open.** Other code pages give other text, as do originals with a month's name in an unlisted language. Testing more code pages would refuse real ids whose bytes happen to be UTF-8, and refusing all non-ASCII ids would stop
-the files that are read correctly. Neither was built. `refuse_an_id_that_was_read_as_windows_1251` is expected to fail.
+**Open.** Other code pages give other text, as do originals with a month's name in an unlisted language or spelling. Testing more code pages would refuse real ids whose bytes happen to be UTF-8, and refusing all non-ASCII ids would stop
+the files that are read correctly. Neither was built. `refuse_an_id_that_was_read_as_windows_1251` and
+`refuse_an_id_that_is_rewritten_with_an_unknown_spelling_of_a_month` are expected to fail.
 
 **Cost.** Ids such as `1-3`, `out-1` and `why?` are refused even if no spreadsheet touches the file. `OUT-1` and `1001-1` are not.
 

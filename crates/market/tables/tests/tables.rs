@@ -239,6 +239,14 @@ fn refuse_an_id_that_was_read_as_windows_1251() {
 }
 
 #[test]
+#[should_panic(expected = "a rewritten id is accepted")]
+fn refuse_an_id_that_is_rewritten_with_an_unknown_spelling_of_a_month() {
+    let is_refused = |id| read_ids(&format!("id;amount\n{id};1\n"), &[]).is_err();
+
+    assert_eq!(["1-Sept", "01.Jän", "1.maalis"].map(is_refused), [true; 3], "a rewritten id is accepted");
+}
+
+#[test]
 fn refuse_a_row_that_may_be_commented_out() {
     for text in [
         "id,amount\n# A,1\n",

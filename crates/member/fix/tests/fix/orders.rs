@@ -376,6 +376,27 @@ fn report_the_fills_of_a_session_whose_first_logon_followed_the_backup() {
 }
 
 #[test]
+fn report_the_fills_of_a_client_after_the_restore_of_an_empty_log() {
+    let mut fixture = Fixture::new();
+    let (backup, backup_time_ms) = (fixture.log.clone(), fixture.time.utc.0);
+    assert!(backup.is_empty());
+    fixture.advance_time(1_000);
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.close_connection(client.connection);
+    fixture.gateway.set_wall_time(fixture.time.utc.0);
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.advance_time(1_000);
+    fixture.log = backup;
+
+    restore_backup(&mut fixture, backup_time_ms);
+
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.expect_messages(&client, &["35=A", "150=F|31=99.5|97=Y"]);
+}
+
+#[test]
 #[should_panic(expected = "the fill is not reported")]
 fn report_the_fills_of_a_session_after_the_loss_of_its_disk() {
     let mut fixture = Fixture::new();
