@@ -8,6 +8,9 @@
 
 **Fix.** After an announcement, and after the client's gateway has reconnected, the coordinator keeps checking the notes for as long as the auction awaits a response.
 
+**A regression.** An independent model tester saw, by reading, that a note which was missing and then created by its split stayed missing until the close. The check now resumes
+(`match_an_order_whose_missing_note_appears_while_its_notes_are_checked_again`).
+
 **Rejected, not built.** Logging each attempt's digest changes the log's format, and a lost disk would still lack it. One check at the close would delay only the no-match results of auctions with a winner, and so tell an unfunded client about prices.
 
 **Cost.** Those auctions read their notes once in each round until they close, and match one read later. No other auction changes.

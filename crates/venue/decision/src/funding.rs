@@ -143,6 +143,10 @@ impl FundingChecks {
             let previous_state = tracked.funding;
             match update {
                 NoteUpdate::Unspent(_) if tracked.is_awaiting_revocation(context.now_ms) => {
+                    // A split has created the missing note since.
+                    if matches!(tracked.funding, FundingState::Missing(_)) {
+                        tracked.funding = FundingState::Checking;
+                    }
                     self.queue.push(order_digest)
                 }
                 NoteUpdate::Unspent(_) => tracked.funding = FundingState::Confirmed,

@@ -59,3 +59,31 @@ fn match_although_the_first_five_settlement_nodes_to_answer_deny_the_notes_or_ar
         fixture.assert_best_quote_won(order_digest);
     }
 }
+
+#[test]
+fn match_an_order_whose_missing_note_appears_while_its_notes_are_checked_again() {
+    let mut fixture = Fixture::new(1);
+    fixture.set_tamper(|_, envelope| {
+        if let Ok(LedgerResponse::Read { request_id, result: ReadResult::Notes(answers) }) = envelope.decode()
+        {
+            let response =
+                LedgerResponse::Read { request_id, result: ReadResult::Notes(vec![false; answers.len()]) };
+            *envelope = Envelope::new(envelope.peer, &response);
+        }
+        true
+    });
+    let order_id = fixture.prepare_order();
+    fixture.network.expiry_ms += 2_000;
+    let auction = fixture.network.create_bond_auction(&order_id);
+    let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+    fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
+        [(vireo_prover::testing::derive_test_key("dealer-0"), 1_250)].into();
+    fixture.run_for(100);
+    fixture.send(get_gateway_key("client-0"), 0, &vireo_market::messages::ToVenue::Revoking { order_digest });
+    fixture.run_for(900);
+
+    fixture.set_tamper(|_, _| true);
+    fixture.run_for(800);
+
+    fixture.assert_best_quote_won(order_digest);
+}
