@@ -247,7 +247,6 @@ pub(crate) fn recover_state(
             header.network_id
         );
         generation = generation.max(header.generation);
-        context.replicas.controls.is_log_upgraded |= header.version <= VERSION_4;
         if checkpoint_generation.is_some_and(|generation| header.generation < generation) {
             break;
         }

@@ -55,8 +55,6 @@ pub(crate) struct ControlReplicas {
     stage: Stage,
     /// The highest that this disk has sent or adopted.
     pub(super) version: u64,
-    /// Whether the log has entries of a release that made no copies. Its backups may have controls that it has removed since.
-    pub is_log_upgraded: bool,
     /// The settings whose latest change no quorum has, each with the number of that change, or 0 if it is from the log.
     pub(super) unreplicated_settings: BTreeMap<(PublicKey, Setting), u64>,
     /// The local time of this process's latest change of each setting.
@@ -178,11 +176,9 @@ impl Context {
         let replicas = &mut self.replicas.controls;
         match replicas.stage {
             Stage::Reading => {
-                // Each start writes again, since the latest write may have reached no quorum. The default controls of a
-                // new disk are not written, since they would replace those of a disk that has yet to be upgraded.
+                // Each start writes again, since the latest write may have reached no quorum.
                 replicas.change_count += u64::from(
                     replicas.version > 0
-                        || replicas.is_log_upgraded
                         || !replicas.unreplicated_settings.is_empty()
                         || !self.accounts.list_controls().is_empty(),
                 );

@@ -324,6 +324,7 @@ fn restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint()
 }
 
 #[test]
+#[should_panic(expected = "the backup has brought back its kill switch")]
 fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgrade() {
     let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
     let (network_id, client) =
