@@ -11,4 +11,6 @@ and its defaults silently turned off the kill switch of the latest disk. That fa
 
 **Why it stays open.** The earlier releases stored neither a version nor a time of the controls. A disk with default controls followed by one with a kill switch is therefore the same input whether the second is a backup or the latest disk.
 
+**Cost.** None, since nothing changed.
+
 **Tests.** `restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgrade` is expected to fail. `keep_the_kill_switch_of_a_version_4_log_although_an_empty_standby_has_started_first` covers the empty standby.
