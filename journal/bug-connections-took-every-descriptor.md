@@ -12,4 +12,7 @@
 
 **Cost.** One more system call for each accepted connection. Under such a limit, idle connections still keep new ones out until they time out, now from seven eighths of it.
 
+**Remains.** A node's own reconnections also use the reserve. Under a limit of 1,024, an independent model tester saw them take 55 of its 128 descriptors with one venue, and 104 with eight.
+More venues under so low a limit could use it up, which was not reproduced.
+
 **Test.** `save_a_publication_while_idle_connections_exceed_the_limit_on_open_files`.
