@@ -266,12 +266,8 @@ impl WallClock {
             } else {
                 excess_ms / header.height.saturating_sub(previous.height).max(1)
             };
-            let matches_host_clock = self.host_clock.is_some_and(|get_unix_time_ms| {
-                get_unix_time_ms(now_ms).abs_diff(header.wall_time_ms) <= MAX_UNAUDITED_STEP_BACK_MS
-            });
-            // A timestamp falls only if the nodes' clocks have stepped back. After a gap, only the host's clock shows that.
+            // A timestamp falls only if the nodes' clocks have stepped back. After a gap, `check_step_back` detects that.
             let is_old = previous.height > 0
-                && !matches_host_clock
                 && header.wall_time_ms > previous.wall_time_ms
                 && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS + self.compute_max_delay_ms() < time_ms;
             let header_count = self.halted_start.map_or(0, |(header_count, ..)| header_count + 1);
@@ -350,18 +346,13 @@ mod tests {
     }
 
     #[test]
-    fn follow_a_step_back_during_a_halt_at_once_if_the_host_clock_has_it_too() {
-        for (wall_time_ms, expected_time_ms) in
-            [(1_001_400, 1_001_400), (1_000_100, 1_006_500), (1_003_000, 1_006_500)]
-        {
-            // The host's clock has stepped back by 5 s.
-            let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 995_000), ..WallClock::default() };
-            clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
+    fn take_no_old_header_as_the_present_although_a_slow_host_clock_matches_it() {
+        let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 980_000), ..WallClock::default() };
+        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
 
-            clock.record_header(6_500, &Header { height: 2, wall_time_ms, ..Header::default() });
+        clock.record_header(21_000, &Header { height: 2, wall_time_ms: 1_001_000, ..Header::default() });
 
-            assert_eq!(clock.estimate_time_ms(6_500), expected_time_ms);
-        }
+        assert_eq!(clock.estimate_time_ms(21_000), 1_021_000);
     }
 
     #[test]
