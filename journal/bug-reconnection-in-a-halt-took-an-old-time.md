@@ -14,11 +14,13 @@ or if the recent intervals between blocks explain its age. A start in a halt now
 (`start_no_attempt_that_a_slow_committee_cannot_execute_within_the_lifetime`).
 
 **A regression.** An independent model tester stepped all clocks back by 5 s during a longer halt, pause or disconnection. The gateway's time then stayed ahead for 12 to 14 s, in which it rejected FIX orders with a near ExpireTime.
-An order from that time also outlived its lifetime after a restart. A header now also counts at once if the host's clock is within 1 s of it. For a step of the nodes' clocks alone, the first old header makes the gateway
-ask for those clocks, and it counts as soon as they are within 1 s of it.
+An order from that time also outlived its lifetime after a restart. The first old header now makes the gateway ask for the nodes' clocks, and it counts as soon as they are within 1 s of it.
+
+**Failed attempt.** A header first counted at once if the host's clock was within 1 s of it. That missed a step of the nodes' clocks alone. Another independent model tester then set a host's clock 20 s behind,
+so that it matched an old header, and the first symptom returned.
 
 **Cost.** One more list of the registers from each node for each series of old headers.
 
 **Tests.** `continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts`, `trade_no_order_after_its_lifetime_at_a_gateway_that_has_reconnected_in_a_long_halt`,
-`follow_old_headers_only_after_a_step_back_or_a_series_of_them`, `follow_a_step_back_during_a_halt_at_once_if_the_host_clock_has_it_too`,
+`follow_old_headers_only_after_a_step_back_or_a_series_of_them`, `take_no_old_header_as_the_present_although_a_slow_host_clock_matches_it`,
 `follow_a_step_back_during_a_halt_once_the_nodes_have_stated_their_clocks`.
