@@ -22,5 +22,18 @@ With that fix and [the second poll](bug-short-windows-of-late-readers.md), on ne
 
 Stolen CPU decides such a run: with 16 and 20% of it, `47127f6` was 74.8 and 35.8% on time. The remaining 0.4 to 0.5 ms are mostly in the core threads of decision nodes and gateways, and were not profiled.
 
-The comparison on `11e8acc` is in [Performance](../docs/performance.md#this-release). One of its runs was 99.85% on time with only 1.0% of stolen CPU, and its late orders were not traced.
-That share is of the whole run, and those above are of the order flow, so they are about twice as high for the same load on the host.
+Two later comparisons follow. Their share of stolen CPU is of the whole run, and those above are of the order flow, so they are about twice as high for the same load on the host.
+
+| Commit | Stolen CPU, % | On time, % | p99, ms | CPU a trade, ms |
+| --- | --- | --- | --- | --- |
+| `47127f6` | 1.8, 3.2, 0.4 | 99.95, 99.96, 100.00 | 790, 757, 544 | 10.5, 10.3, 10.1 |
+| `11e8acc` | 1.0, 2.2, 0.2 | **99.85**, 99.93, 99.97 | 782, 720, 582 | 10.8, 10.7, 10.3 |
+
+The late orders of the run that missed 99.9% were not traced.
+
+| Commit | Stolen CPU, % | On time, % | p99, ms | CPU a trade, ms | I/O wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `47127f6` | 1.76, 0.31, 1.39 | 99.987, 99.997, 99.994 | 716, 557, 596 | 10.13, 10.04, 10.22 | 65, 50, 64 |
+| `a226b13` | 0.85, 0.12, 0.21 | 99.960, 99.976, 99.983 | 626, 538, 530 | 10.44, 10.34, 10.33 | 57, 48, 50 |
+
+Each of these six runs settled all its 100,000 orders at the best quote. The median cost of `a226b13` is 2.1% higher, and it had 17 to 40 late orders against 3 to 13, although less of its CPU was stolen.
