@@ -17,7 +17,7 @@ or if the recent intervals between blocks explain its age. A start in a halt now
 An order from that time also outlived its lifetime after a restart. The first old header now makes the gateway ask for the nodes' clocks, and it counts as soon as they are within 1 s of it.
 
 **Failed attempt.** A header first counted at once if the host's clock was within 1 s of it. That missed a step of the nodes' clocks alone. Another independent model tester then set a host's clock 20 s behind,
-so that it matched an old header, and the first symptom returned.
+so that it matched an old header, and the first symptom returned. It also did in 2 of 5 runs after a forward step of all clocks, because the comparison used the nodes' clocks from before that step. It now waits for a quorum's new ones.
 
 **Cost.** One more list of the registers from each node for each series of old headers.
 

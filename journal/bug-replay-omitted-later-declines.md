@@ -7,6 +7,7 @@ so the checker assigned the three refusals to the first three quotes, and took t
 
 **Fix.** The replay records such declines. The checker already reads them, and now also reports a trade on one.
 
-**Cost.** One more line of history for each. The run itself cannot be checked again, since its history lacks them.
+**Cost.** One more line of history for each. The run itself cannot be checked again, since its history lacks them. Later sold-out runs at 1,200 and 2,500 orders/s passed.
+The checker would also excuse a better quote that was `sent` and then `declined`. An independent model tester showed that on an altered history, and saw no gateway report it.
 
 **Test.** `record_the_decline_of_a_quote_that_has_waited_for_notes`.

@@ -12,6 +12,9 @@ A later run started the gateway on an empty disk 48 times, at load averages of o
 and of repeated early restarts. It was always ready within 0.6 s of the fault's end. Reading the lease, the registers and the ledger client showed no step without a retry. A start does wait for as long as
 11 nodes take over 6 s to grant its lease, or an audit and its confirmation are over 100 blocks apart.
 
-**Cause.** Unknown for both.
+Another script later timed out in the same way on `a226b13b`. Its setup, repeated with the log kept, failed in 4 of about 70 starts. Each time the gateway had exited at once with `Address already in use`,
+on a port that the script had taken from the ephemeral range.
+
+**Cause.** Unknown for the coupon. For the gateway it was probably such a port, which is no fault of the product, but the logs of the two original failures are gone.
 
 **Cost.** None, since nothing changed. Neither has a test.

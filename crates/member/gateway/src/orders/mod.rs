@@ -276,7 +276,8 @@ impl Orders {
                 context.replicas.client.invalidate_versions();
             }
         }
-        if self.wall_clock.is_header_old() {
+        // An earlier sample may precede a forward step of the clocks.
+        if self.wall_clock.is_header_old() && context.replicas.client.has_recent_clock_samples() {
             self.wall_clock.check_step_back(now_ms, context.estimate_committee_time_ms());
         }
         self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();

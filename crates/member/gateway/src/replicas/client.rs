@@ -130,6 +130,11 @@ impl RegisterClient {
         }
     }
 
+    /// Returns whether a quorum has stated its clocks since [`Self::invalidate_versions`].
+    pub fn has_recent_clock_samples(&self) -> bool {
+        self.nodes.iter().filter(|node| node.next_list_ms > 0).count() >= SETTLEMENT_QUORUM
+    }
+
     /// Returns whether more nodes than the fault bound have lost their values since the previous call.
     pub(super) fn take_excess_loss(&mut self) -> bool {
         let losses = self.nodes.iter_mut().map(|node| std::mem::take(&mut node.has_lost_values));

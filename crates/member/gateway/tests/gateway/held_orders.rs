@@ -6,6 +6,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope},
 };
 use vireo_prover::testing::derive_test_key;
+use vireo_runtime::RegisterResponse;
 
 use crate::{faults::write_checkpoint, fixture::*};
 
@@ -283,10 +284,19 @@ fn continue_an_order_of_a_gateway_that_has_restarted_twice_in_a_long_halt() {
 }
 
 /// Disconnects the client's gateway from the ledger, which runs for `running_ms` and then halts. It reconnects 36 s into the halt.
-fn reconnect_in_halt(running_ms: u64) -> Fixture {
+///
+/// The nodes' stated clocks are `clock_step_ms` behind until the reconnection, as before a forward step.
+fn reconnect_in_halt(running_ms: u64, clock_step_ms: u64) -> Fixture {
     let mut fixture = Fixture::new_funded(1);
     fixture.run_for(2_000);
-    fixture.simulation.set_message_filter(|_, envelope| {
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        if envelope.peer == get_gateway(CLIENT)
+            && let Ok(RegisterResponse::Versions { request_id, versions, unix_time_ms }) = envelope.decode()
+        {
+            let unix_time_ms = unix_time_ms.saturating_sub(clock_step_ms);
+            let response = RegisterResponse::Versions { request_id, versions, unix_time_ms };
+            *envelope = Envelope::new(envelope.peer, &response);
+        }
         envelope.peer != get_gateway(CLIENT) || envelope.channel != Channel::LedgerResponse
     });
     fixture.run_for(running_ms);
@@ -300,8 +310,8 @@ fn reconnect_in_halt(running_ms: u64) -> Fixture {
 
 #[test]
 fn continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts() {
-    for running_ms in [1_000, 20_000] {
-        let mut fixture = reconnect_in_halt(running_ms);
+    for (running_ms, clock_step_ms) in [(1_000, 0), (20_000, 0), (30_000, 40_000)] {
+        let mut fixture = reconnect_in_halt(running_ms, clock_step_ms);
         fixture.set_venues_paused(true);
         fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
 
@@ -316,7 +326,7 @@ fn continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restar
 
 #[test]
 fn trade_no_order_after_its_lifetime_at_a_gateway_that_has_reconnected_in_a_long_halt() {
-    let mut fixture = reconnect_in_halt(20_000);
+    let mut fixture = reconnect_in_halt(20_000, 0);
     let order = NewOrder { lifetime_ms: Some(19_000), ..receive_order(&fixture, "a") };
     fixture.run_for(20_000);
 
