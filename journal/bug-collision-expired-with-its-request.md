@@ -19,7 +19,7 @@ The same workload passed on an idle machine. At 3,600 orders/s, an instrumented 
 ## Open
 
 A dealer is still left out of an order after six refusals, or after two near its deadline, and a restart of its gateway drops its collisions.
-After the fix, the workload above had no wrong winner at 3,000 orders/s, and 1,289 refusals. That run was less overloaded than the first.
+After the fix, the workload above had no wrong winner at 3,000 orders/s, and 1,289 refusals. That run was less overloaded than the first. Nor had it one at 1,200 or 2,500 orders/s with new seeds.
 
 **Failed attempt.** Refusals for spent notes no longer counted towards the six. The honest case then traded at the best quote, but a dealer that names missing notes spoiled all nine attempts of two existing tests,
 and could have held the order until it expired. The client's gateway sees the same refusal from both, so any limit can cost a price, and no limit lets a dealer stop an order.

@@ -61,7 +61,7 @@ A gateway now polls a second node once no record has arrived for 150 ms, and mov
   `keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link` is expected to fail.
 - **Tests:** `ledger-client::deliver_a_record_within_250_ms_although_the_polled_node_stalls`, `poll_one_node_while_records_keep_arriving` and `keep_up_with_records_that_fill_two_thirds_of_a_slow_link`.
 
-On `11e8acc`, `kill-everything` had 849 short rows and a replay at 5,000/s had 841, both without a wrong winner or a missing trade.
+On `11e8acc`, `kill-everything` had 849 short rows and a replay at 5,000/s had 841, both without a wrong winner or a missing trade. On `543c0a5` they had 423 and 999, the second with 21% of the CPU stolen.
 
 **The 30 to 39 s to a match** at p99 in those runs are the backlog. About 500 and 300 trades a second reached the ledger from 25 to 35 s, and 1,300 to 2,200 from then on, with mostly 3 to 20% of the CPU idle.
 The driver backs off exponentially after `overloaded`, so some orders wait until the backlog is gone.
