@@ -19,6 +19,13 @@ An order from that time also outlived its lifetime after a restart. The first ol
 **Failed attempt.** A header first counted at once if the host's clock was within 1 s of it. That missed a step of the nodes' clocks alone. Another independent model tester then set a host's clock 20 s behind,
 so that it matched an old header, and the first symptom returned. It also did in 2 of 5 runs after a forward step of all clocks, because the comparison used the nodes' clocks from before that step. It now waits for a quorum's new ones.
 
+**Open.** An independent model tester of these fixes showed two more cases on real processes. No fix was built for either, and each has a test that is expected to fail.
+
+- **A step back after a start in a halt** (5 of 5 runs). The gateway asks for the nodes' clocks only at the first old header, so it misses a later step. An order with a lifetime of 10 s traded after 16 s, across a second restart.
+  `47127f6` passes this case. The host's clock covered it until that rule was removed. Asking again at each old header is untested. `follow_a_step_back_of_all_clocks_after_a_start_in_a_halt` shows the early expiry.
+- **A forward step during the disconnection** (2 of 2, also on `47127f6`). The gateway's own estimate lacks the step, so the header does not look old
+  (`take_no_old_header_as_the_present_after_a_forward_step_during_a_disconnection`).
+
 **Cost.** One more list of the registers from each node for each series of old headers.
 
 **Tests.** `continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts`, `trade_no_order_after_its_lifetime_at_a_gateway_that_has_reconnected_in_a_long_halt`,

@@ -369,6 +369,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the old header counts as the present")]
+    fn take_no_old_header_as_the_present_after_a_forward_step_during_a_disconnection() {
+        let mut clock = WallClock::default();
+        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
+
+        // All clocks step forward by 30 s, the ledger halts 1 s later, and its last header arrives after 20 s more.
+        clock.record_header(21_000, &Header { height: 2, wall_time_ms: 1_031_000, ..Header::default() });
+        clock.check_step_back(21_000, 1_051_000);
+
+        assert_eq!(clock.estimate_time_ms(21_000), 1_051_000, "the old header counts as the present");
+    }
+
+    #[test]
     fn count_the_host_clock_only_as_far_as_slow_blocks_explain_it() {
         for (intervals_ms, expected_delay_ms) in [
             (&[500, 500, 500, 500][..], 0),

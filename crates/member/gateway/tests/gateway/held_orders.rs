@@ -409,3 +409,31 @@ fn trade_a_held_order_if_a_kill_switch_that_is_off_is_turned_off_on_an_empty_dis
 
     assert_eq!(count_trades_of_held_order(fixture), 1);
 }
+
+#[test]
+#[should_panic(expected = "ended as Failed { failure: Expired")]
+fn follow_a_step_back_of_all_clocks_after_a_start_in_a_halt() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.committee.set_halted(true);
+    fixture.run_for(5_000);
+    // Until the step, the nodes state clocks that are 20 s ahead.
+    fixture.simulation.set_message_filter(|_, envelope| {
+        if let Ok(RegisterResponse::Versions { request_id, versions, unix_time_ms }) = envelope.decode()
+            && envelope.peer == get_gateway(CLIENT)
+        {
+            let unix_time_ms = unix_time_ms + 20_000;
+            let response = RegisterResponse::Versions { request_id, versions, unix_time_ms };
+            *envelope = Envelope::new(envelope.peer, &response);
+        }
+        true
+    });
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(2_000);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.committee.set_halted(false);
+    fixture.run_for(2_000);
+
+    fixture.submit_order(&NewOrder { lifetime_ms: Some(10_000), ..receive_order(&fixture, "a") }).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
