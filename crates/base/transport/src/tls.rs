@@ -28,7 +28,7 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
 
 /// The version of the framing and of every message. Peers of different versions refuse each other.
-const ALPN_PROTOCOL: &[u8] = b"vireo/3";
+const ALPN_PROTOCOL: &[u8] = b"vireo/4";
 /// The DER encodings of RFC 8410, up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
