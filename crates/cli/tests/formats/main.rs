@@ -5,5 +5,6 @@ mod declarations;
 mod http;
 mod stored_network;
 mod stored_network_47127f6;
+mod stored_network_fabc5773;
 #[path = "../support/mod.rs"]
 mod support;

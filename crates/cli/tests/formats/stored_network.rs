@@ -188,12 +188,15 @@ pub fn write_fixture(directory: &Path, fixture_file: &str) {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
-/// If `VIREO_RELEASE` names the executable of commit `47127f6`, it replaces that commit's fixture instead.
+/// If `VIREO_47127F6` or `VIREO_FABC5773` names that commit's executable, it replaces that commit's fixture instead.
 #[test]
 #[ignore = "replaces the fixture"]
 fn regenerate_the_stored_network() {
-    if let Some(executable) = std::env::var_os("VIREO_RELEASE") {
+    if let Some(executable) = std::env::var_os("VIREO_47127F6") {
         return crate::stored_network_47127f6::regenerate_fixture(executable.into());
+    }
+    if let Some(executable) = std::env::var_os("VIREO_FABC5773") {
+        return crate::stored_network_fabc5773::regenerate_fixture(executable.into());
     }
     let (directory, scratch_directory) = (TestDirectory::for_member(CLIENT), tempfile::tempdir().unwrap());
     let mut spec = create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap());

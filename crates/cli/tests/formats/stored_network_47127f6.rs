@@ -14,11 +14,13 @@ use crate::{
 };
 
 const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network-47127f6.tar.zst");
-const DEALER_GATEWAY: &str = "gateway-dealer-0";
-const CLIENT_GATEWAY: &str = "net/nodes/gateway-client-0";
+/// The two trades before the roll cost 996.92 each, and the three after it 997.27.
+const EXPECTED_CASH: &str = "4914.35";
+pub const DEALER_GATEWAY: &str = "gateway-dealer-0";
+pub const CLIENT_GATEWAY: &str = "net/nodes/gateway-client-0";
 
 #[track_caller]
-fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body: &str) -> Value {
+pub fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body: &str) -> Value {
     let gateways = &test.network.get_endpoints().gateways;
     let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == member).unwrap();
     let (status, body) = call_api(method, &format!("{}{path}", gateway.rest_url), &gateway.token, body);
@@ -26,39 +28,40 @@ fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body
     body
 }
 
-fn change_note(test: &TestNetwork, kind: &str, coupon_percent: u8) {
+pub fn change_note(test: &TestNetwork, kind: &str, terms: &str) {
     let header =
         "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date";
-    let row = format!("NOTE,bond,EUR,{coupon_percent},2,30E/360,2025-01-18,2030-01-18");
-    fs::write(test.get_path("note.csv"), format!("{header}\n{row}\n")).unwrap();
+    fs::write(test.get_path("note.csv"), format!("{header}\nNOTE,bond,EUR,{terms}\n")).unwrap();
     apply_change(test, &format!("{kind} note.csv"));
 }
 
 /// Returns the coupon's paid amount and unpaid face.
-fn read_coupon(test: &TestNetwork) -> [Value; 2] {
+pub fn read_coupon(test: &TestNetwork) -> [Value; 2] {
     let rows = test.read_json("issuer distributions --instrument NOTE", 0);
     ["paid_amount", "unpaid_face"].map(|field| rows[0][field].clone())
 }
 
-/// Pays the client, at a rate that was corrected after the record time, and stops the issuer before it pays the dealer.
-fn pay_half_of_coupon(test: &TestNetwork) {
-    change_note(test, "list-instruments", 4);
+/// Lists a bond with `terms`, deposits it to the client and a dealer, and stops that dealer's gateway.
+pub fn distribute_note(test: &TestNetwork, terms: &str) {
+    change_note(test, "list-instruments", terms);
     for member in [CLIENT, DEALERS[0]] {
         test.run_vireo(&format!(
             "issuer deposit --id note-{member} --to {member} --asset NOTE --amount 1000"
         ));
     }
     test.network.kill_node(DEALER_GATEWAY).unwrap();
-    apply_change(test, "roll-date 2027-01-18");
-    change_note(test, "correct-instruments", 6);
-    test.run_vireo("issuer pay-coupon --instrument NOTE --date 2027-01-18");
-    wait_until(|| read_coupon(test) == ["30.00", "1000.00"]);
+}
+
+/// Pays `amount` to the client, and stops the issuer before it pays the dealer.
+pub fn pay_half_of_coupon(test: &TestNetwork, date: &str, amount: &str) {
+    test.run_vireo(&format!("issuer pay-coupon --instrument NOTE --date {date}"));
+    wait_until(|| read_coupon(test) == [amount, "1000.00"]);
     test.network.kill_node("issuer-0").unwrap();
     test.network.restart_node(DEALER_GATEWAY).unwrap();
     test.run_vireo(&format!("wallet balances --member {}", DEALERS[0]));
 }
 
-fn submit_failing_order(test: &TestNetwork) -> Value {
+pub fn submit_failing_order(test: &TestNetwork) -> Value {
     let terms = format!("--instrument {BOND} --side buy --quantity 1000 --limit 90 --dealer {}", DEALERS[0]);
     test.read_json(&format!("order submit --id failed {terms}"), 1)[0].take()
 }
@@ -73,12 +76,20 @@ fn list_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
 }
 
 /// Returns the type, order id and status of each of the client's events after `cursor` that ends an order.
-fn list_final_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
+pub fn list_final_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
     let events = list_events(test, cursor).into_iter().filter(|event| event["is_final"] == true);
     events.map(|event| json!([event["type"], event["order_id"], event["status"]])).collect()
 }
 
-fn create_history(test: &TestNetwork) {
+/// The rate is corrected after the record time.
+fn pay_corrected_coupon(test: &TestNetwork) {
+    distribute_note(test, "4,2,30E/360,2025-01-18,2030-01-18");
+    apply_change(test, "roll-date 2027-01-18");
+    change_note(test, "correct-instruments", "6,2,30E/360,2025-01-18,2030-01-18");
+    pay_half_of_coupon(test, "2027-01-18", "30.00");
+}
+
+fn create_history(test: &TestNetwork, pay_coupon: fn(&TestNetwork)) {
     log_on_to_fix(test, 1);
     deposit_cash(test);
     for dealer in DEALERS {
@@ -93,7 +104,7 @@ fn create_history(test: &TestNetwork) {
     fs::write(test.get_path("cursor"), cursor.as_str().unwrap()).unwrap();
     submit_order(test, "proven", "--mode proven");
     submit_failing_order(test);
-    pay_half_of_coupon(test);
+    pay_coupon(test);
     wait_until(|| list_final_events(test, cursor.as_str().unwrap()).len() == 2);
     for command in [
         "trade disclose --order proven --output disclosure.json",
@@ -121,6 +132,10 @@ fn create_history(test: &TestNetwork) {
 }
 
 pub fn regenerate_fixture(executable: PathBuf) {
+    write_release_fixture(executable, FIXTURE_FILE, pay_corrected_coupon);
+}
+
+pub fn write_release_fixture(executable: PathBuf, fixture_file: &str, pay_coupon: fn(&TestNetwork)) {
     let directory = TestDirectory::for_member(CLIENT).with_executable(executable);
     directory.run_vireo("network up --directory net --sandbox --profile 1x1x1");
     directory.run_vireo("network down --directory net");
@@ -135,13 +150,13 @@ pub fn regenerate_fixture(executable: PathBuf) {
         (Layout::new(&directory.get_path("net")).unwrap(), tempfile::tempdir().unwrap());
     let settlement_nodes = start_backdated_nodes(&directory, &layout, scratch_directory.path());
     let test = directory.start_network();
-    create_history(&test);
+    create_history(&test, pay_coupon);
     drop(settlement_nodes);
     test.network.stop().unwrap();
-    write_fixture(test.get_root(), FIXTURE_FILE);
+    write_fixture(test.get_root(), fixture_file);
 }
 
-fn check_stored_answers(test: &TestNetwork) {
+pub fn check_stored_answers(test: &TestNetwork) {
     assert_eq!(call_gateway(test, "client-2", "GET", "/v1/controls", "")["is_kill_switch_on"], true);
     let controls = call_gateway(test, CLIENT, "GET", "/v1/controls", "");
     assert_eq!(controls["limits"]["instruments"][0]["max_quantity"], "1000.00");
@@ -155,47 +170,37 @@ fn check_stored_answers(test: &TestNetwork) {
     }
 }
 
-fn check_continued_trading(test: &TestNetwork) {
+pub fn check_continued_trading(test: &TestNetwork, expected_coupon_total: &str, expected_cash: &str) {
     for order_id in ["challenged", "pending"] {
         let read_status = || call_gateway(test, CLIENT, "GET", &format!("/v1/orders/{order_id}"), "");
         wait_until(|| read_status()["is_final"] == true);
         assert_eq!(read_status()["status"], "settled");
     }
     wait_until(|| read_coupon(test)[1] == "0.00");
-    assert_eq!(read_coupon(test)[0], "60.00");
+    assert_eq!(read_coupon(test)[0], expected_coupon_total);
     // The stored ids are in use, so only the last of these commands has an effect.
     deposit_cash(test);
     transfer_cash(test);
     for order_id in ["proven", "new"] {
         assert_eq!(submit_order(test, order_id, "--mode proven")["status"], "settled");
     }
-    // The two trades before the roll cost 996.92 each, and the three after it 997.27.
-    check_balances(test, "4914.35", "5000.00");
+    check_balances(test, expected_cash, "5000.00");
     assert_eq!(test.read_json("statement --output next --after-checkpoint checkpoint", 0)["trade_count"], 3);
     test.run_vireo("history archive --output archive");
     assert_eq!(test.read_json(&format!("audit archive {GENESIS}"), 0)["trade_count"], 5);
     test.network.check_processes().unwrap();
 }
 
-#[test]
-fn open_the_network_of_47127f6_and_continue_trading() {
-    let directory = unpack_fixture(FIXTURE_FILE);
-    directory.run_vireo(&format!("trade verify disclosure.json {GENESIS} --market net/market.json"));
-    let test = directory.start_network();
-
-    check_stored_answers(&test);
-    assert_eq!(log_on_to_fix(&test, 2), 2);
-    check_continued_trading(&test);
-
-    wait_until(|| list_final_events(&test, &test.read_file("cursor")).len() >= 5);
-    let mut events = list_final_events(&test, &test.read_file("cursor"));
+pub fn check_continued_events(test: &TestNetwork) {
+    wait_until(|| list_final_events(test, &test.read_file("cursor")).len() >= 5);
+    let mut events = list_final_events(test, &test.read_file("cursor"));
     events.sort_by_key(Value::to_string);
     assert_eq!(events[0], json!(["order", "failed", "failed"]));
     assert_eq!(
         events[1..],
         ["challenged", "new", "pending", "proven"].map(|id| json!(["trade", id, "settled"]))
     );
-    let mut later_events = list_events(&test, "start");
+    let mut later_events = list_events(test, "start");
     // The stored blocks are backdated, so these show that both claims and the challenge were open.
     later_events.retain(|event| event["type"] == "trade" && event["time"].as_str() > Some("2025-01-02"));
     let count_events = |status| later_events.iter().filter(|event| event["status"] == status).count();
@@ -206,6 +211,18 @@ fn open_the_network_of_47127f6_and_continue_trading() {
 }
 
 #[test]
+fn open_the_network_of_47127f6_and_continue_trading() {
+    let directory = unpack_fixture(FIXTURE_FILE);
+    directory.run_vireo(&format!("trade verify disclosure.json {GENESIS} --market net/market.json"));
+    let test = directory.start_network();
+
+    check_stored_answers(&test);
+    assert_eq!(log_on_to_fix(&test, 2), 2);
+    check_continued_trading(&test, "60.00", EXPECTED_CASH);
+    check_continued_events(&test);
+}
+
+#[test]
 fn restore_a_gateway_backup_of_47127f6_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
     fs::remove_dir_all(directory.get_path(&format!("{CLIENT_GATEWAY}/data"))).unwrap();
@@ -213,5 +230,5 @@ fn restore_a_gateway_backup_of_47127f6_and_continue_trading() {
     let test = directory.start_network();
 
     check_stored_answers(&test);
-    check_continued_trading(&test);
+    check_continued_trading(&test, "60.00", EXPECTED_CASH);
 }
