@@ -8,6 +8,7 @@ use vireo_protocol::limits::SETTLEMENT_QUORUM;
 use crate::{
     Context, Promise,
     block::PreparedBlock,
+    deliveries::Deliveries,
     logs::{ChainBlock, Logs},
     model::LedgerModel,
     observations::Observations,
@@ -111,8 +112,8 @@ pub(crate) fn audit_chain(
         rayon::spawn(move || drop(window));
     })?;
     ledger.finish(logs.chain.last().map(|block| &block.header));
+    orders.finish(Deliveries::new(observations, wallets.take_movements()));
     wallets.finish();
-    orders.finish();
     paths.finish(context, observations);
 
     let findings = context.findings;

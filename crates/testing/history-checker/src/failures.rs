@@ -2,13 +2,14 @@
 
 use std::{collections::HashMap, ops::RangeInclusive};
 
-use vireo_crypto::{PRICE_SCALE, PublicKey};
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::Failure;
-use vireo_protocol::{AssetId, Nullifier, Side};
+use vireo_protocol::{AssetId, Nullifier, Party};
 
 use crate::{
     Context, Promise,
     auctions::AuctionAudit,
+    deliveries::compute_delivery,
     market_changes::Suspensions,
     observations::{Observations, ObservedOrder, SentLine, SentOrder},
     report::require,
@@ -16,16 +17,7 @@ use crate::{
 
 /// Returns the asset that the client delivers on `line`, and the most that it can deliver.
 fn compute_max_delivery(context: Context, sent: &SentOrder, line: &SentLine) -> Option<(AssetId, u128)> {
-    let (market, assets, quantity) = (context.market, line.assets?, u128::from(line.quantity));
-    if assets.side == Side::Sell {
-        return Some((assets.traded_asset, quantity));
-    }
-    let date = sent.settlement_date.unwrap_or(market.settlement_date);
-    let accrued = market.get_instrument_by_assets(&assets)?.compute_accrued(line.quantity, date).ok()?;
-    let cash = line.get_limit().map_or(u128::MAX, |limit| {
-        (quantity * u128::from(limit)).div_ceil(PRICE_SCALE.into()).saturating_add_signed(accrued.into())
-    });
-    Some((assets.cash_asset, cash))
+    compute_delivery(context, sent, line, Party::Client, line.get_limit())
 }
 
 /// A lower bound on each client's holdings: its first balance, less the most that its orders can deliver.

@@ -10,6 +10,7 @@ mod auctions;
 mod audit;
 mod block;
 mod clocks;
+mod deliveries;
 mod failures;
 mod logs;
 mod market_changes;

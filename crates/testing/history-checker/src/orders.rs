@@ -9,9 +9,10 @@ use vireo_prover::LineAmounts;
 
 use crate::{
     Context, Promise,
-    auctions::{AuctionAudit, ObservedTrade},
+    auctions::{AuctionAudit, AuctionRecords, ObservedTrade},
     block::PreparedBlock,
     clocks::compute_clock_tolerance_ms,
+    deliveries::Deliveries,
     failures::check_order_outcomes,
     observations::{
         Observations, ObservedOrder, SentOrder, compute_acceptance, compute_fingerprint, get_final_outcome,
@@ -23,7 +24,7 @@ use crate::{
 pub(crate) struct OrderAudit<'a> {
     context: Context<'a>,
     observations: &'a Observations,
-    auctions: AuctionAudit<'a>,
+    auctions: AuctionRecords<'a>,
     /// The shortest real time in which a claim can pass its challenge window.
     min_window_ms: u64,
     /// The trades that were accepted before this replay sent any order.
@@ -39,7 +40,7 @@ impl<'a> OrderAudit<'a> {
         Self {
             context,
             observations,
-            auctions: AuctionAudit::new(context, observations),
+            auctions: AuctionRecords::default(),
             min_window_ms: context.configuration.parameters.challenge_window_ms.saturating_sub(tolerance_ms),
             earlier_trades: HashSet::new(),
             final_orders: HashSet::new(),
@@ -132,7 +133,15 @@ impl<'a> OrderAudit<'a> {
                 self.check_amounts(effects, order, sent, amounts, is_earlier);
                 // An earlier replay's trade answers a repeated id, and its auction is not in this history.
                 if has_equal_assets && !is_earlier {
-                    self.auctions.check_trade(&ObservedTrade { header, effects, amounts, order, sent });
+                    let (reference, ledger_time_ms) = (effects.reference, header.ledger_time_ms);
+                    let amounts = amounts.into();
+                    self.auctions.record_trade(ObservedTrade {
+                        reference,
+                        ledger_time_ms,
+                        amounts,
+                        order,
+                        sent,
+                    });
                 }
             }
         }
@@ -216,7 +225,7 @@ impl<'a> OrderAudit<'a> {
         }
     }
 
-    pub fn finish(self) {
+    pub fn finish(self, deliveries: Deliveries) {
         let (context, mut report_count) = (self.context, 0);
         for (nullifier, order) in &self.observations.orders {
             let order_report_count = order.reports.iter().flatten().count();
@@ -239,8 +248,9 @@ impl<'a> OrderAudit<'a> {
         let failure_count = self.observations.orders.values().filter(|order| order.failure.is_some()).count();
         context.findings.add_count(Promise::P13, "final statuses of trades", report_count);
         context.findings.add_count(Promise::P13, "final failures", failure_count);
-        check_order_outcomes(context, self.observations, &self.auctions);
-        self.auctions.finish();
+        let auctions = AuctionAudit::new(context, self.observations, self.auctions, deliveries);
+        check_order_outcomes(context, self.observations, &auctions);
+        auctions.check_trades();
         context.findings.add_count(Promise::P9, "lines recomputed in plaintext", self.priced_line_count);
         context.findings.add_count(
             Promise::P10,

@@ -231,15 +231,14 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
         } => {
             let state = result.ok().filter(|_| prices.is_some());
             let quote = ObservedQuote {
-                dealer: compute_fingerprint(&find_account(&member)?),
-                request: compute_fingerprint(&request_id),
                 prices: prices.unwrap_or_default().into(),
                 requested_us: Some(requested_us),
-                sent_us: (state == Some(QuoteState::Sent)).then_some(time_us),
+                sent_us: matches!(state, Some(QuoteState::Sent | QuoteState::Waiting)).then_some(time_us),
                 late_call_us: (state == Some(QuoteState::Late)).then_some(sent_us),
                 end_state: state.filter(|state| {
                     matches!(state, QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_))
                 }),
+                ..ObservedQuote::new(&find_account(&member)?, &request_id)
             };
             Observation::Quote {
                 order_alias,
@@ -248,9 +247,10 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
             }
         }
         HistoryRecord::QuoteEnded { member, order_alias, request_id, state } => {
-            let (dealer, request) =
-                (compute_fingerprint(&find_account(&member)?), compute_fingerprint(&request_id));
-            let quote = ObservedQuote { dealer, request, end_state: Some(state), ..ObservedQuote::default() };
+            let quote = ObservedQuote {
+                end_state: Some(state),
+                ..ObservedQuote::new(&find_account(&member)?, &request_id)
+            };
             Observation::Quote { order_alias, order_key: None, quote }
         }
         HistoryRecord::Trade { member, status } => Observation::Trade {

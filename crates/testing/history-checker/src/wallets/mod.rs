@@ -22,6 +22,7 @@ pub(crate) use self::memos::{OpenedMemos, ViewingKeys, load_viewing_keys, open_m
 use crate::{
     Context, Promise,
     block::PreparedBlock,
+    deliveries::Movement,
     observations::{Fingerprint, Observations, compute_deposit_fingerprint},
     report::require,
 };
@@ -136,6 +137,7 @@ pub(crate) struct WalletModel<'a> {
     deposits: HashSet<Fingerprint>,
     /// The change notes of the current window, each with its order and the opening that it must have.
     unchecked_change: Vec<(Nullifier, Commitment, Opening)>,
+    movements: Vec<Movement>,
 }
 
 impl<'a> WalletModel<'a> {
@@ -153,6 +155,7 @@ impl<'a> WalletModel<'a> {
             has_foreign_trade: false,
             deposits: HashSet::new(),
             unchecked_change: Vec::new(),
+            movements: Vec::new(),
         }
     }
 
@@ -190,12 +193,12 @@ impl<'a> WalletModel<'a> {
         }
         if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = event {
             for (party, memo) in Party::ALL.into_iter().zip(&memos.0) {
-                self.start_trade(effects, party, memo.as_ref());
+                self.start_trade(height, effects, party, memo.as_ref());
             }
         }
         if let Some((reference, is_settled)) = crate::observations::get_final_outcome(event) {
             for party in Party::ALL {
-                self.finish_trade(reference.get_account(party), reference.nullifier, is_settled);
+                self.finish_trade(height, reference.get_account(party), reference.nullifier, is_settled);
             }
         }
         if let Event::PaymentApplied(effects) = event {
@@ -203,7 +206,7 @@ impl<'a> WalletModel<'a> {
         }
     }
 
-    fn start_trade(&mut self, effects: &TradeEffects, party: Party, memo: Option<&OpenedMemo>) {
+    fn start_trade(&mut self, height: u64, effects: &TradeEffects, party: Party, memo: Option<&OpenedMemo>) {
         let (context, reference, nullifier) = (self.context, &effects.reference, effects.reference.nullifier);
         let Some(wallet) = self.wallets.get_mut(&reference.get_account(party)) else {
             self.has_foreign_trade = true;
@@ -226,6 +229,8 @@ impl<'a> WalletModel<'a> {
         let mut residues = wallet.spend_notes(&effects.get_party(party).spent_notes);
         for leg in &escrow.refunds {
             *residues.entry(leg.asset).or_default() -= leg.opening;
+            let (account, amount) = (reference.get_account(party), -leg.opening.value);
+            self.movements.push(Movement { account, asset: leg.asset, amount, height, cause: nullifier });
         }
         for change in effects.list_change_notes(party) {
             let opening = residues.remove(&change.body.asset).unwrap_or_default();
@@ -243,7 +248,7 @@ impl<'a> WalletModel<'a> {
         wallet.escrows.insert(nullifier, escrow);
     }
 
-    fn finish_trade(&mut self, account: PublicKey, nullifier: Nullifier, is_settled: bool) {
+    fn finish_trade(&mut self, height: u64, account: PublicKey, nullifier: Nullifier, is_settled: bool) {
         let Some(wallet) = self.wallets.get_mut(&account) else { return };
         let Some(escrow) = wallet.escrows.remove(&nullifier) else { return };
         let is_restorable = escrow.is_readable || !is_settled;
@@ -255,7 +260,11 @@ impl<'a> WalletModel<'a> {
         );
         wallet.count_escrow(&escrow, -1);
         let notes = if is_settled { escrow.proceeds } else { escrow.refunds };
-        notes.into_iter().for_each(|note| wallet.add_note(note));
+        for note in notes {
+            let (asset, amount) = (note.asset, note.opening.value);
+            self.movements.push(Movement { account, asset, amount, height, cause: nullifier });
+            wallet.add_note(note);
+        }
     }
 
     fn apply_payment(&mut self, height: u64, effects: &PaymentEffects, memos: &OpenedMemos) {
@@ -266,6 +275,8 @@ impl<'a> WalletModel<'a> {
         let inputs = sender.map(|wallet| wallet.spend_notes(&effects.spent_notes)).unwrap_or_default();
         let mut inflows: BTreeMap<_, _> =
             inputs.into_iter().map(|(asset, total)| (asset, -total.value)).collect();
+        let mut net_amounts: BTreeMap<_, _> =
+            inflows.iter().map(|(&asset, &amount)| ((effects.sender, asset), amount)).collect();
         for ((payout, notes), memo) in effects.list_payout_notes().zip(&memos.0) {
             let (wallet, owner) = (self.wallets.get_mut(&payout.owner), payout.owner);
             is_internal &= wallet.is_some();
@@ -289,9 +300,13 @@ impl<'a> WalletModel<'a> {
             }
             for (note, &opening) in notes.into_iter().zip(openings) {
                 *inflows.entry(note.body.asset).or_default() += opening.value;
+                *net_amounts.entry((owner, note.body.asset)).or_default() += opening.value;
                 wallet.add_note(OpenedNote::new(note, opening));
             }
         }
+        let create_movement =
+            |((account, asset), amount)| Movement { account, asset, amount, height, cause: nullifier };
+        self.movements.extend(net_amounts.into_iter().map(create_movement));
         if is_internal {
             require!(
                 context,
@@ -304,6 +319,10 @@ impl<'a> WalletModel<'a> {
                 .into_iter()
                 .for_each(|(asset, inflow)| *self.supplies.entry(asset).or_default() += inflow);
         }
+    }
+
+    pub fn take_movements(&mut self) -> Vec<Movement> {
+        std::mem::take(&mut self.movements)
     }
 
     pub fn finish(mut self) {

@@ -1,6 +1,7 @@
 //! The checker passes an honest run, and catches each tampered one under the right promise.
 
 mod auctions;
+mod deliveries;
 mod failures;
 mod market_changes;
 mod outages;

@@ -1,4 +1,4 @@
-//! A refused match excuses one quote of its dealer, and no later attempt.
+//! A refused match excuses one quote of a dealer that may have been unable to deliver, and no later attempt.
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::QuoteState;
@@ -16,7 +16,11 @@ const BETTER_RIVAL: (&str, u64) = ("dealer-3", PRICES[0] - 1);
 ///
 /// `attempts` has the dealers and prices of each attempt. The winner also quotes in the first.
 fn check_attempts(refusal: Refusal, attempts: &[&[(&str, u64)]]) -> Report {
-    let mut run = Run::new();
+    check_attempts_with_holding(0, refusal, attempts)
+}
+
+fn check_attempts_with_holding(bond_amount: u64, refusal: Refusal, attempts: &[&[(&str, u64)]]) -> Report {
+    let mut run = Run::with_rival_holding(bond_amount);
     let events = &mut run.get_block(TRADE_HEIGHT).events;
     let Event::TradeSettled(effects) = &events[0] else { panic!("the first event is not TradeSettled") };
     let dealer = derive_test_keys(BETTER_RIVAL.0).get_account();
@@ -45,6 +49,7 @@ fn check_attempts(refusal: Refusal, attempts: &[&[(&str, u64)]]) -> Report {
     let is_status = |record: &&HistoryRecord| matches!(record, HistoryRecord::OrderStatus { .. });
     let last_status = output.history.iter().map(|entry| &entry.record).rfind(is_status).unwrap().clone();
     output.insert_record(20_000, last_status);
+    output.read_opening_balances();
     output.check_files()
 }
 
@@ -58,6 +63,23 @@ fn permit_a_better_quote_only_if_its_dealer_caused_the_refusal() {
     ] {
         let report = check_attempts(refusal, &[&[BETTER_RIVAL]]);
         assert_eq!(report.get_promise(P12).get_verdict(), verdict, "{refusal:?}\n{report}");
+    }
+}
+
+#[test]
+fn catch_a_refused_better_quote_of_a_dealer_that_could_deliver() {
+    for refusal in [Refusal::DealerInputSpent, Refusal::QuoteExpired] {
+        let report = check_attempts_with_holding(QUANTITY, refusal, &[&[BETTER_RIVAL]]);
+        assert_violation(&report, P12, "a better quote in time");
+    }
+}
+
+#[test]
+fn catch_a_dealer_that_could_deliver_and_is_left_out_after_two_requests() {
+    let attempts: [&[_]; 3] = [&[BETTER_RIVAL], &[BETTER_RIVAL], &[WINNER]];
+    for (bond_amount, verdict) in [(QUANTITY - 1, Verdict::Holds), (QUANTITY, Verdict::Violated)] {
+        let report = check_attempts_with_holding(bond_amount, Refusal::DealerInputSpent, &attempts);
+        assert_eq!(report.get_promise(P12).get_verdict(), verdict, "{report}");
     }
 }
 

@@ -96,9 +96,17 @@ fn parse_member(name: &str) -> MemberId {
 impl Run {
     /// Has a proven trade, a claim for each outcome of the challenge game, and a second instruction for one order.
     pub fn new() -> Self {
+        Self::with_rival_holding(0)
+    }
+
+    /// Also deposits `bond_amount` to `dealer-3`, which no order names.
+    pub fn with_rival_holding(bond_amount: u64) -> Self {
         let parameters =
             Parameters { challenge_window_ms: 2_000, response_window_ms: 3_000, ..Parameters::default() };
         let mut network = TestNetwork::new(create_genesis_spec(parameters));
+        if bond_amount > 0 {
+            network.create_funding("dealer-3", vec![(network.get_asset_id(BOND_ID), bond_amount)]);
+        }
         let (configuration, auctions) =
             (network.configuration.clone(), ORDER_IDS.map(|id| network.create_bond_auction(id)));
         let mut create_batch = |venue, auctions, mode| {
@@ -392,6 +400,12 @@ impl Output {
     pub fn insert_record(&mut self, time_ms: u64, record: HistoryRecord) {
         let index = self.history.partition_point(|entry| entry.time_us <= time_ms * 1000);
         self.history.insert(index, HistoryEntry { time_us: time_ms * 1000, record });
+    }
+
+    /// Adds a read from before the first order, which makes the deposits of the first block opening balances.
+    pub fn read_opening_balances(&mut self) {
+        let record = Run::create_balance_read(&mut self.network, &self.logs[0][..1], 0);
+        self.history.insert(1, HistoryEntry { time_us: 0, record });
     }
 
     pub fn write_files(&self) -> &Path {
