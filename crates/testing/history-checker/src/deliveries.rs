@@ -39,20 +39,16 @@ impl Series {
         }
     }
 
-    fn get_total(&self, time_us: u64) -> i128 {
-        let count = self.0.partition_point(|&(start_us, _)| start_us <= time_us);
-        count.checked_sub(1).map_or(0, |index| self.0[index].1)
+    /// Returns the lowest running total from `start_us` to `end_us`.
+    fn find_min_total(&self, start_us: u64, end_us: u64) -> i128 {
+        let (earlier, later) = self.0.split_at(self.0.partition_point(|&(time_us, _)| time_us <= start_us));
+        let totals = later.iter().take_while(|&&(time_us, _)| time_us <= end_us).map(|&(_, total)| total);
+        totals.fold(earlier.last().map_or(0, |&(_, total)| total), i128::min)
     }
 }
 
-#[derive(Default)]
-struct Holding {
-    credits: Series,
-    debits: Series,
-}
-
 /// A lower bound on each holding: a credit counts late, and a debit from the submission of its order.
-pub(crate) struct Deliveries(HashMap<(Fingerprint, AssetId), Holding>);
+pub(crate) struct Deliveries(HashMap<(Fingerprint, AssetId), Series>);
 
 impl Deliveries {
     pub fn new(observations: &Observations, movements: Vec<Movement>) -> Self {
@@ -63,25 +59,21 @@ impl Deliveries {
             }
         }
         let last_us = receipt_times.values().last().copied().unwrap_or(0);
-        let mut holdings = HashMap::<_, Holding>::new();
+        let mut holdings = HashMap::<_, Series>::new();
         for Movement { account, asset, amount, height, cause } in movements {
             let holding = holdings.entry((compute_fingerprint(&account), asset)).or_default();
             let receipt_us = receipt_times.range(height..).next().map_or(last_us, |(_, &time_us)| time_us);
-            if height <= observations.opening_height {
-                holding.credits.0.push((0, amount));
+            let start_us = if height <= observations.opening_height {
+                0
             } else if amount > 0 {
-                holding.credits.0.push((receipt_us + CREDIT_DELAY_US, amount));
+                receipt_us + CREDIT_DELAY_US
             } else {
                 let sent = observations.orders.get(&cause).and_then(|order| order.sent.as_ref());
-                let start_us =
-                    sent.map_or(receipt_us.saturating_sub(UNOBSERVED_DEBIT_LEAD_US), |sent| sent.sent_us);
-                holding.debits.0.push((start_us, -amount));
-            }
+                sent.map_or(receipt_us.saturating_sub(UNOBSERVED_DEBIT_LEAD_US), |sent| sent.sent_us)
+            };
+            holding.0.push((start_us, amount));
         }
-        for holding in holdings.values_mut() {
-            holding.credits.accumulate();
-            holding.debits.accumulate();
-        }
+        holdings.values_mut().for_each(Series::accumulate);
         Self(holdings)
     }
 
@@ -103,9 +95,9 @@ impl Deliveries {
             *totals.entry(asset).or_default() += amount.cast_signed();
         }
         totals.into_iter().all(|(asset, amount)| {
-            self.0.get(&(dealer, asset)).is_some_and(|holding| {
-                holding.credits.get_total(sent.sent_us) - holding.debits.get_total(end_us) >= amount
-            })
+            self.0
+                .get(&(dealer, asset))
+                .is_some_and(|holding| holding.find_min_total(sent.sent_us, end_us) >= amount)
         })
     }
 }
