@@ -19,7 +19,7 @@ pub fn prepare_data(config: &NodeConfig, data_directory: &Path, backup_time_ms: 
         let network_id = *config.load_configuration()?.get_network_id();
         vireo_gateway::abandon_open_orders(data_directory, network_id)?;
         vireo_fix::prepare_restored_log(data_directory, network_id, backup_time_ms)?;
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "Orders that were open at the backup are not sent again. The gateway reads newer kill switches and \
                  dealer limits from the settlement nodes. FIX sessions must log on with ResetSeqNumFlag."
         );

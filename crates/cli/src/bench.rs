@@ -1,11 +1,6 @@
 //! `vireo bench`: finds the peak rate, or measures one rate.
 
-use std::{
-    cell::RefCell,
-    io::{self, Write},
-    path::PathBuf,
-    process::ExitCode,
-};
+use std::{cell::RefCell, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, bail};
 use clap::{ArgMatches, Command, parser::ValueSource};
@@ -95,16 +90,18 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         keeps_run_data: arguments.keep_run_data,
     })?;
 
-    tracing_subscriber::fmt().with_env_filter("error,vireo_harness=warn").with_writer(io::stderr).init();
+    crate::output::initialize_command_logging();
     let (executable, display) = (std::env::current_exe()?, RefCell::new(None));
     let report_progress = |progress: BenchProgress<'_>| match progress {
-        BenchProgress::RunStarted { rate, seconds } => eprintln!("Running {rate}/s for {seconds} s"),
+        BenchProgress::RunStarted { rate, seconds } => {
+            vireo_commands::print_diagnostic!("Running {rate}/s for {seconds} s")
+        }
         BenchProgress::Replaying(progress) => {
             display.borrow_mut().get_or_insert_with(ProgressDisplay::new).show_progress(progress);
         }
         BenchProgress::RunFinished(run) => {
             display.take();
-            eprintln!("{run}\n");
+            vireo_commands::print_diagnostic!("{run}\n");
         }
     };
     let result = tokio::select! {
@@ -112,8 +109,8 @@ pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
         () = wait_for_termination()? => bail!("interrupted; {} covers the finished runs, if any", report_path.display()),
         result = plan.run(&executable, &report_progress) => result?,
     };
-    eprintln!("Report: {}", report_path.display());
-    writeln!(io::stdout(), "{result}")?;
+    vireo_commands::print_diagnostic!("Report: {}", report_path.display());
+    crate::output::print_text(&result.to_string())?;
     let has_fault = result.runs.iter().any(|run| run.verdict.is_fault());
     let has_failed = has_fault || (result.settings.is_search && result.peak_rate.is_none());
     Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })

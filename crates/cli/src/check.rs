@@ -1,10 +1,6 @@
 //! `vireo check`: verifies a finished replay against each promise.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-    process::ExitCode,
-};
+use std::{path::PathBuf, process::ExitCode};
 
 use crate::INVALID_INPUT_STATUS;
 
@@ -23,14 +19,14 @@ pub fn run_check(arguments: &CheckArguments) -> ExitCode {
     let network_directory = arguments.network.as_ref().unwrap_or(&arguments.output_directory);
     let result =
         vireo_history_checker::check_run(&arguments.output_directory, network_directory).and_then(|report| {
-            write!(io::stdout(), "{report}")?;
+            crate::output::write_output(|output| write!(output, "{report}"))?;
             Ok(report.has_violation())
         });
     match result {
         Ok(false) => ExitCode::SUCCESS,
         Ok(true) => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            vireo_commands::print_diagnostic!("error: {error:#}");
             INVALID_INPUT_STATUS.into()
         }
     }

@@ -149,7 +149,7 @@ fn run_command(command: Command) -> ExitCode {
         Command::FaultyNode(arguments) => node::run_faulty_node(&arguments).map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        vireo_commands::print_diagnostic!("error: {error:#}");
         let is_invalid_input = error.is::<InputError>()
             || error.is::<InvalidReplay>()
             || error.is::<InvalidBench>()

@@ -25,3 +25,9 @@ impl OutputFormat {
         if self.json { print_json(json) } else { print_text(text) }
     }
 }
+
+/// Logs the errors of libraries and the warnings of the test harness to standard error.
+pub fn initialize_command_logging() {
+    let builder = tracing_subscriber::fmt().with_env_filter("error,vireo_harness=warn");
+    builder.with_writer(std::io::stderr).log_internal_errors(false).init();
+}

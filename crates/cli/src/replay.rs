@@ -1,11 +1,6 @@
 //! `vireo replay`: drives a network from a workload directory.
 
-use std::{
-    cell::Cell,
-    io::{self, Write},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{cell::Cell, path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -75,7 +70,7 @@ pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
     };
     let plan = ReplayPlan::load(&workload_directory, &arguments.table_options, options)?;
 
-    tracing_subscriber::fmt().with_env_filter("error,vireo_harness=warn").with_writer(io::stderr).init();
+    crate::output::initialize_command_logging();
     let (executable, display) = (std::env::current_exe()?, ProgressDisplay::new());
     let report_progress = |progress| display.show_progress(progress);
     let summary = tokio::select! {
@@ -84,7 +79,7 @@ pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
         result = plan.run(&executable, &report_progress) => result?,
     };
     drop(display);
-    Ok(writeln!(io::stdout(), "{summary}\n\nResults: {}", output.display())?)
+    crate::output::print_text(&format!("{summary}\n\nResults: {}", output.display()))
 }
 
 /// A progress bar on a terminal, and otherwise one line for each phase.
@@ -123,7 +118,7 @@ impl ProgressDisplay {
 
     fn start_phase(&self, phase: &'static str, has_counts: bool) {
         if self.bar.is_hidden() {
-            eprintln!("[{:6.1} s] {phase}", self.bar.elapsed().as_secs_f64());
+            vireo_commands::print_diagnostic!("[{:6.1} s] {phase}", self.bar.elapsed().as_secs_f64());
             return;
         }
         let template = match has_counts {

@@ -1,15 +1,11 @@
 //! `vireo simulate`: runs seeds of the whole-system simulation.
 
-use std::{
-    io::{self, Write},
-    num::NonZeroUsize,
-    ops::Range,
-    process::ExitCode,
-    thread,
-};
+use std::{num::NonZeroUsize, ops::Range, process::ExitCode, thread};
 
 use anyhow::{Context, Result, ensure};
 use vireo_simulator::{Counters, Plan, run_seeds};
+
+use crate::output::print_text;
 
 #[derive(clap::Args)]
 pub struct SimulateArguments {
@@ -38,15 +34,14 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 pub fn run_simulation(arguments: &SimulateArguments) -> Result<ExitCode> {
     let thread_count = arguments.threads.map_or_else(thread::available_parallelism, Ok)?;
     let (mut counters, mut seed_count, mut failed_count) = (Counters::new(), 0, 0);
-    let mut output = io::stdout();
     for report in run_seeds(arguments.seeds.clone(), thread_count) {
         let seed = report.seed;
         if arguments.verbose {
-            writeln!(output, "seed {seed}: {:#?}\n{}", Plan::generate(seed), report.log.join("\n"))?;
-            writeln!(output, "seed {seed}: trace digest {}", report.trace_digest)?;
+            print_text(&format!("seed {seed}: {:#?}\n{}", Plan::generate(seed), report.log.join("\n")))?;
+            print_text(&format!("seed {seed}: trace digest {}", report.trace_digest))?;
         }
         if let Some(violation) = &report.violation {
-            writeln!(output, "seed {seed}: {violation}")?;
+            print_text(&format!("seed {seed}: {violation}"))?;
             failed_count += 1;
         }
         seed_count += 1;
@@ -55,8 +50,8 @@ pub fn run_simulation(arguments: &SimulateArguments) -> Result<ExitCode> {
         }
     }
     for (counter, count) in counters {
-        writeln!(output, "{count:>12}  {counter:?}")?;
+        print_text(&format!("{count:>12}  {counter:?}"))?;
     }
-    writeln!(output, "{failed_count} of {seed_count} seeds violated a promise")?;
+    print_text(&format!("{failed_count} of {seed_count} seeds violated a promise"))?;
     Ok(if failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,9 +1,6 @@
 //! `vireo workload`: creates workload directories.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use vireo_workload::{GeneratorOptions, generate_workload};
@@ -24,14 +21,12 @@ pub fn run_command(command: WorkloadCommand) -> Result<()> {
     let WorkloadCommand::Generate { output_directory, options } = command;
     let workload = generate_workload(&options)?;
     workload.write(&output_directory)?;
-    writeln!(
-        io::stdout(),
+    crate::output::print_text(&format!(
         "Wrote {} orders, {} members, {} instruments and {} holdings to {}",
         workload.orders.len(),
         workload.members.len(),
         workload.instruments.len(),
         workload.holdings.len(),
         output_directory.display()
-    )?;
-    Ok(())
+    ))
 }

@@ -1,4 +1,5 @@
 //! A settlement node is replaced, and every node restarts, while a replay trades on real processes.
+#![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 #[path = "reconfiguration/bond_conventions.rs"]
 mod bond_conventions;

@@ -141,7 +141,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
 fn main() -> ExitCode {
     vireo_commands::run_with_backend(|| {
         run_command(Command::parse()).unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
+            vireo_commands::print_diagnostic!("error: {error:#}");
             if error.is::<InvalidArgument>() { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
         })
     })

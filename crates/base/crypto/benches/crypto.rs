@@ -1,6 +1,7 @@
 //! Single-threaded cost of each operation. Run `cargo bench -p vireo-crypto [-- FILTER]`.
 //!
 //! With `--cold`, each sample starts with the core's own caches evicted.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};

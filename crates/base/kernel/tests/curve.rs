@@ -1,4 +1,5 @@
 //! Compares the curve arithmetic of every backend with that of curve25519-dalek.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;

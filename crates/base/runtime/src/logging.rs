@@ -27,7 +27,8 @@ pub enum LogFormat {
     Json,
 }
 
-/// Logs under the filter in `VIREO_LOG`, in the format and to the file of `config`.
+/// Logs under the filter in `VIREO_LOG`, in the format and to the file of `config`. An event that cannot be
+/// written is dropped.
 pub(crate) fn initialize_logging(config: &NodeConfig) -> anyhow::Result<()> {
     let writer = match &config.log_file {
         Some(path) => {
@@ -41,6 +42,8 @@ pub(crate) fn initialize_logging(config: &NodeConfig) -> anyhow::Result<()> {
     let builder = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter))
         .with_writer(writer)
+        // The library would report a failed write with `eprintln!`, which panics if that fails too.
+        .log_internal_errors(false)
         .with_ansi(false);
     match config.log_format.unwrap_or_default() {
         LogFormat::Text => builder.init(),

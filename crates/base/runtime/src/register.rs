@@ -302,7 +302,10 @@ impl RegisterStore {
         let [old_bytes, new_bytes] = state.writers.remove(&owner).expect("the write is in progress");
         if let Some(error) = error {
             state.unlisted_bytes = state.unlisted_bytes + old_bytes - new_bytes;
-            return tracing::error!(%error, "cannot save a gateway's register");
+            return tracing::error!(
+                error = error as &dyn std::error::Error,
+                "cannot save a gateway's register"
+            );
         }
         let version = state.registers.get_version(&owner, index);
         endpoint.send(Envelope::new(owner, &RegisterResponse::Stored { index, version }));

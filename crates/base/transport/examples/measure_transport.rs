@@ -1,6 +1,7 @@
 //! Measures the CPU time of a message and of a connection, over both ends, on loopback.
 //!
 //! Each endpoint has its own thread, as in a node. Run it with `--release`.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::{thread, time::Duration};
 

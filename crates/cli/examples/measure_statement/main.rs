@@ -2,6 +2,7 @@
 //!
 //! The ledger is generated into one production store, which 16 TLS endpoints serve in place of the settlement nodes.
 //! `scripts/bench-statement.sh` builds and runs this program.
+#![allow(clippy::print_stderr, clippy::print_stdout, reason = "it is no part of the product")]
 
 mod day;
 

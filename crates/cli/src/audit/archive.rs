@@ -107,7 +107,7 @@ impl Archiver {
             match self.fetch_next_block() {
                 Ok(block) => self.append_block(&block)?,
                 Err(error) => {
-                    eprintln!("warning: {error:#}");
+                    vireo_commands::print_diagnostic!("warning: {error:#}");
                     self.commit_blocks()?;
                     thread::sleep(RETRY_INTERVAL);
                     self.source.client.read_statuses()?;
@@ -129,7 +129,7 @@ impl Archiver {
         let statuses = self.source.client.read_statuses()?;
         let node_count = statuses.iter().flatten().filter(|status| !status.is_archiver_known).count();
         if let Some(key) = self.public_key.filter(|_| node_count > 0) {
-            eprintln!(
+            vireo_commands::print_diagnostic!(
                 "warning: {node_count} nodes do not list {key} in archiver_keys, and will keep their proofs"
             );
         }
@@ -158,7 +158,7 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
     };
     if follow {
         archiver.warn_of_unknown_key()?;
-        eprintln!("Archiving to {} from height {first_height}.", output.display());
+        vireo_commands::print_diagnostic!("Archiving to {} from height {first_height}.", output.display());
         return archiver.follow_ledger();
     }
     let last_height = archiver.source.read_latest_height()?;

@@ -181,7 +181,9 @@ pub(super) async fn prepare_update(
         market.check_update(update)?;
     }
     if market.is_adoption_incomplete(&network.configuration, Some(header)) {
-        eprintln!("Waiting until the trades that were signed under rules 1 have expired");
+        vireo_commands::print_diagnostic!(
+            "Waiting until the trades that were signed under rules 1 have expired"
+        );
         publisher.timeout += Duration::from_millis(market.get_adoption_overlap_ms());
     }
     (publisher.stage_update(&market, signed, update).await)

@@ -201,7 +201,9 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
     );
     if let Some(update) = update {
         let (stored_count, holder_count) = publish_update(&network, number, update).await?;
-        eprintln!("{stored_count} of the {holder_count} nodes that hold the market have stored the update");
+        vireo_commands::print_diagnostic!(
+            "{stored_count} of the {holder_count} nodes that hold the market have stored the update"
+        );
     }
     let height = certified.get_header().height;
     format.print_result(

@@ -5,7 +5,6 @@ mod rows;
 mod terms;
 
 use std::{
-    io::Write,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -278,11 +277,10 @@ async fn print_feed(FeedArguments { source, after, from_date, follow }: FeedArgu
         for trade in source.read_trades(&mut scanner, &mut is_selected).await? {
             let table =
                 create_trade_table(&source.market, source.arguments.venue, std::slice::from_ref(&trade));
-            writeln!(
-                std::io::stdout(),
-                "{}",
-                json!({ "cursor": trade.0.cursor.to_string(), "lines": table.into_json_rows() })
-            )?;
+            let line = json!({ "cursor": trade.0.cursor.to_string(), "lines": table.into_json_rows() });
+            if crate::output::write_stream(|output| writeln!(output, "{line}"))?.is_break() {
+                return Ok(());
+            }
         }
     }
     Ok(())

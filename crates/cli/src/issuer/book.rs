@@ -125,10 +125,12 @@ pub async fn reconcile_supply(
     ];
     format.print_table(Table::new(columns, rows), &[])?;
     if difference_count > 0 {
-        eprintln!("error: custody differs from the outstanding amount for {difference_count} assets");
+        vireo_commands::print_diagnostic!(
+            "error: custody differs from the outstanding amount for {difference_count} assets"
+        );
     }
     if unknown_count > 0 {
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "error: the supply of {unknown_count} assets is unknown, because the issuer's log lacks deposits that \
              release 0.1 signed; restore a backup of the issuer that has them"
         );

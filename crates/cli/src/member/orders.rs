@@ -391,7 +391,11 @@ impl OrderTracker {
         }
         let is_single_order = self.results.len() == 1;
         if !is_single_order && !open_indexes.is_empty() {
-            eprintln!("waiting for {} of {} orders to become final", open_indexes.len(), self.results.len());
+            vireo_commands::print_diagnostic!(
+                "waiting for {} of {} orders to become final",
+                open_indexes.len(),
+                self.results.len()
+            );
         }
         while !open_indexes.is_empty() {
             let mut statuses = Vec::new();
@@ -418,7 +422,7 @@ impl OrderTracker {
                     open_indexes.remove(&status.order_id);
                 } else if is_single_order && has_changed {
                     let (name, detail) = describe_state(&status.state);
-                    eprintln!("{name}: {detail}");
+                    vireo_commands::print_diagnostic!("{name}: {detail}");
                 }
             }
         }

@@ -184,7 +184,7 @@ fn finish_statement(builder: StatementBuilder, market: &Market, is_market_behind
         result => result?,
     };
     if statement.unreadable_note_count > 0 {
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "warning: no balance includes {} notes that their memos do not open",
             statement.unreadable_note_count
         );
@@ -200,7 +200,7 @@ fn finish_statement(builder: StatementBuilder, market: &Market, is_market_behind
     };
     ensure!(!is_market_behind || (unpriced_count == 0 && accounts.all(is_named)), MISSING_UPDATE);
     if unpriced_count > 0 {
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "warning: {unpriced_count} trade lines have no price, principal or accrued interest, because these do \
              not explain their net amounts by the instruments in the market file"
         );

@@ -27,12 +27,12 @@ pub async fn run_command(VenuesArguments { set, clear, caller }: VenuesArguments
         retry_call(async || client.get_venues(member.clone()).await).await?
     };
     if venues.is_empty() {
-        println!("{member} has no venue list, so any venue may be used");
+        crate::output::print_text(&format!("{member} has no venue list, so any venue may be used"))?;
     } else {
-        println!(
+        crate::output::print_text(&format!(
             "{member} trusts only these venues: {}",
             venues.iter().map(VenueId::to_string).collect::<Vec<_>>().join(",")
-        );
+        ))?;
     }
     Ok(())
 }

@@ -138,7 +138,7 @@ async fn print_balances(BalancesArguments { min_height, caller, format }: Balanc
     };
     let balances = retry_call(async || client.get_balances(caller.member.clone(), min_height).await).await?;
     if balances.unreadable_note_count > 0 {
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "warning: no balance includes {} notes that their memos do not open",
             balances.unreadable_note_count
         );
@@ -203,7 +203,7 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
     let (network, viewer) = (network.load_network()?, Viewer::from_seed(&read_key_file(&seed_file)?));
     let market = network.load_market()?;
     if market.get_member_by_account(&viewer.account).is_none() {
-        eprintln!(
+        vireo_commands::print_diagnostic!(
             "warning: the seed in {} is not that of any member in the market file",
             seed_file.display()
         );

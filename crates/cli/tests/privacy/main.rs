@@ -1,6 +1,7 @@
 //! P8 on real processes: planted values appear nowhere in the traffic, files or memory of the settlement nodes,
 //! during challenges too. Nor are they in any node's metrics or log, or in the console's responses. The same scanner
 //! finds them at the decision nodes.
+#![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 #[path = "../http/mod.rs"]
 mod http;

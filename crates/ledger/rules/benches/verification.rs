@@ -1,4 +1,5 @@
 //! Measures stateless validation on one thread: `RAYON_NUM_THREADS=1 cargo bench -p vireo-ledger-rules`.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::time::Instant;
 

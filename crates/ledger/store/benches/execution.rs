@@ -1,6 +1,7 @@
 //! Measures execution and storage of optimistic trades: `cargo bench -p vireo-store --bench execution -- --help`.
 //!
 //! Blocks follow each other without pause and stand for 5,000 trades/s of ledger time. Times are CPU times.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 mod support;
 

@@ -3,6 +3,7 @@
 //!
 //! Each measurement is a process of its own, which starts with none of the store in the page cache. The exit status
 //! is not zero if a store accepts a duplicate of its first nullifier.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 mod support;
 

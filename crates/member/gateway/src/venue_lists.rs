@@ -117,7 +117,7 @@ pub(crate) fn finish_saving(
             Ok(get_venues(context, account))
         }
         Err(error) => {
-            tracing::error!(%error, "cannot save a venue list");
+            tracing::error!(error = &error as &dyn std::error::Error, "cannot save a venue list");
             Err(ApiError::new(ErrorCode::Refused, "the gateway cannot write its file of venue lists"))
         }
     };

@@ -159,7 +159,7 @@ fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: Prep
 pub fn read_or_create_key(path: &Path) -> Result<Secret> {
     if path.symlink_metadata().is_err() {
         match write_key_file(path, &Secret::generate(&mut rand::rng())) {
-            Ok(()) => eprintln!("Created the key file {}.", path.display()),
+            Ok(()) => crate::print_diagnostic!("Created the key file {}.", path.display()),
             // A concurrent command has created it.
             Err(FileError::AlreadyExists { .. }) => {}
             Err(error) => return Err(error.into()),

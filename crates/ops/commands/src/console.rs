@@ -28,7 +28,7 @@ pub fn run_console(arguments: &ConsoleArguments) -> Result<()> {
     let server = start_console(arguments.listen, read_configuration(&arguments.genesis)?, addresses.rpc)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let termination = wait_for_termination()?;
-        println!("Console: http://{}/", server.get_address());
+        crate::output::print_text(&format!("Console: http://{}/", server.get_address()))?;
         termination.await;
         Ok(())
     })

@@ -19,7 +19,7 @@ pub fn run_with_backend(main: impl FnOnce() -> ExitCode) -> ExitCode {
     match vireo_crypto::Backend::read_environment() {
         Ok(_) => main(),
         Err(error) => {
-            eprintln!("error: {error}");
+            crate::print_diagnostic!("error: {error}");
             output::INVALID_INPUT_STATUS.into()
         }
     }

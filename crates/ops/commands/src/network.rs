@@ -1,7 +1,6 @@
 //! Starts, inspects, restarts and stops the nodes of a directory.
 
 use std::{
-    io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
     time::Instant,
@@ -88,12 +87,10 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
     let (nodes, statuses) = (&network.get_endpoints().nodes, network.request_statuses().await?);
     let memberships = network.list_memberships()?;
     let (mut ready_count, mut node_count) = (0, 0);
-    let mut output = io::stdout().lock();
-    let mut print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
-        writeln!(
-            output,
+    let print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
+        print_text(&format!(
             "{name:<18} {state:<12} {process_id:>8}  {address:<21} {height:>9} {cpu:>8} {memory:>9}"
-        )
+        ))
     };
     print_row(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB"])?;
     for (((node, status), usage), membership) in
@@ -119,7 +116,7 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
         .map(|cell| cell.unwrap_or("-".into()));
         print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
     }
-    writeln!(output, "{ready_count} of {node_count} nodes are ready")?;
+    print_text(&format!("{ready_count} of {node_count} nodes are ready"))?;
     Ok(if ready_count == node_count { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

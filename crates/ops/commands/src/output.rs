@@ -1,11 +1,13 @@
 //! What a command prints, and how it refuses an argument.
 
 use std::{
+    fmt::Display,
     io::{self, BufWriter, Write},
+    ops::ControlFlow,
     path::Path,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 
 /// The exit status for an invalid input file. `clap` uses the same for invalid arguments.
@@ -33,6 +35,18 @@ pub fn check_absent(output_file: &Path) -> Result<(), InvalidArgument> {
     }
 }
 
+/// Writes a line of progress, a warning or an error to standard error. Unlike `eprintln!`, it ignores a failed write.
+#[macro_export]
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {
+        $crate::output::write_diagnostic(format_args!("{}\n", format_args!($($argument)*)))
+    };
+}
+
+pub fn write_diagnostic(text: impl Display) {
+    let _ = write!(io::stderr(), "{text}");
+}
+
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     write_output(|output| serde_json::to_writer_pretty(&mut *output, value).map(|()| writeln!(output))?)
 }
@@ -43,9 +57,14 @@ pub fn print_text(text: &str) -> Result<()> {
 
 /// A reader that closes the pipe early, such as `head`, is not an error.
 pub fn write_output(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
+    write_stream(write).map(drop)
+}
+
+/// Like [`write_output`], for a command that would otherwise write for ever. Breaks once the reader has gone.
+pub fn write_stream(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<ControlFlow<()>> {
     let mut output = BufWriter::new(io::stdout().lock());
     match write(&mut output).and_then(|()| output.flush()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(ControlFlow::Break(())),
+        result => result.map(ControlFlow::Continue).context("cannot write to standard output"),
     }
 }

@@ -1,4 +1,5 @@
 //! Prints the CPU time of each step of the quorum's work, other than proving.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::time::Instant;
 

@@ -57,8 +57,9 @@ impl State {
     }
 }
 
+/// Simplex prints only an error's own message, so that includes the causes.
 fn convert_error(error: LogError) -> Error {
-    Error::Io(Arc::new(io::Error::other(error)))
+    Error::Io(Arc::new(io::Error::other(format!("{:#}", anyhow::Error::new(error)))))
 }
 
 /// Creating or removing a blob is durable with the next sync. Until then a crash can only lose an empty blob, or
@@ -245,6 +246,12 @@ mod tests {
             Vec::from_iter((33..=40).map(|view| (vec![view], create_page(view))))
         );
         assert!(directory.path().join(LOG_DIRECTORY).read_dir().unwrap().count() <= 16);
+    }
+
+    #[test]
+    fn report_the_cause_of_a_failed_write() {
+        let error = LogError::Io { path: "log".into(), source: io::ErrorKind::StorageFull.into() };
+        assert_eq!(convert_error(error).to_string(), "io error: cannot access log: no storage space");
     }
 
     #[test]

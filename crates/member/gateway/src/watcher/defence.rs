@@ -182,7 +182,10 @@ impl OwnClaims {
                     .extend(nullifiers.get(&notice.get_trade_digest()).map(|&nullifier| (nullifier, notice)));
             });
             if let Err(error) = result {
-                tracing::error!(%error, "cannot read the notices of open claims from the auction archive");
+                tracing::error!(
+                    error = &error as &dyn std::error::Error,
+                    "cannot read the notices of open claims from the auction archive"
+                );
             }
             Completion(Completed::ArchiveSearched(verify_notices(&configuration, candidates, &mut rng)))
         });

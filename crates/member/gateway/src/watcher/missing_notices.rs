@@ -216,7 +216,10 @@ impl MissingNotices {
                 archived_trades.extend(trade_digests.take(&notice.decision.decision.trade_digest));
             });
             if let Err(error) = result {
-                tracing::error!(%error, "cannot read the notices of recent trades from the auction archive");
+                tracing::error!(
+                    error = &error as &dyn std::error::Error,
+                    "cannot read the notices of recent trades from the auction archive"
+                );
             }
             Completion(Completed::ArchivedTradesListed(archived_trades))
         });

@@ -1,4 +1,5 @@
 //! The CSV and ISO 20022 files of a statement.
+#![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 use std::{
     collections::{BTreeMap, BTreeSet},

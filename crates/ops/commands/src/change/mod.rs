@@ -84,7 +84,7 @@ impl SignArguments {
     ) -> Result<()> {
         print_text(description)?;
         if !self.yes {
-            eprint!("Type yes to sign: ");
+            crate::output::write_diagnostic("Type yes to sign: ");
             let mut answer = String::new();
             io::stdin().read_line(&mut answer)?;
             ensure!(answer.trim().eq_ignore_ascii_case("yes"), "the change was not signed");

@@ -156,12 +156,12 @@ impl fmt::Display for RunReport {
 pub async fn run_api_bench(
     options: &ApiBenchOptions,
     executable: &Path,
-    mut report_run: impl FnMut(RunReport),
+    mut report_run: impl FnMut(RunReport) -> Result<()>,
 ) -> Result<()> {
     for round in 1..=options.rounds {
         for &api in &options.apis {
             let report = run_on_new_sandbox(options, executable, api, round).await;
-            report_run(report.with_context(|| format!("round {round} of {api:?} has failed"))?);
+            report_run(report.with_context(|| format!("round {round} of {api:?} has failed"))?)?;
         }
     }
     Ok(())
