@@ -57,8 +57,11 @@ A gateway now polls a second node once no record has arrived for 150 ms, and mov
 - **Remaining cost:** at about 80% that link still falls seconds behind, and at 55% after a burst of four blocks. Without the second poll it did so at 80% after such a burst, and in one run of four at 70%.
 - **Measured later,** on a small network at 250 orders/s, with three random settlement nodes paused for 600 ms of each second. The two parties' gateways reported 4.9% of the trades over 300 ms apart before this change, and 1.8% and 0.6% in two runs after it.
   The p99 fell from 582 ms to 313 and 213 ms. The machine was overloaded, and the two builds differ in other commits too. Runs on a link of 3.2 to 4.5 Mbit/s had lags of seconds with both builds, and were too noisy to compare.
-  On the simulated link, the lag after 7 s was 2.1 s instead of 0.1 s at 55% with a burst, and 10 s instead of 0.1 s at about 74% without one. The second poll stays, since any five nodes may stall and an operator can choose its link.
-  `keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link` is expected to fail.
+  On the simulated link, the lag after 7 s was 2.1 s instead of 0.1 s at 55% with a burst, and 10 s instead of 0.1 s at about 74% without one. The second poll stays, since any five nodes may stall.
+- **The cause of that cost:** a reader could not tell a stalled node from a response that is in transit. A node now sends `Sending`, 9 bytes, ahead of a response with over 8 records, and the
+  second poll waits for that response's timeout. The rule of twice the latency is gone, and `keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link` passes.
+  A node that announces and then stalls is left at the next audit, like one that sends a record every 140 ms.
+  Two options lost on paper: a second poll of one record cannot tell the two cases apart either, and small pages that grow would add round trips to each burst on a fast link.
 - **Tests:** `ledger-client::deliver_a_record_within_250_ms_although_the_polled_node_stalls`, `poll_one_node_while_records_keep_arriving` and `keep_up_with_records_that_fill_two_thirds_of_a_slow_link`.
 
 On `11e8acc`, `kill-everything` had 849 short rows and a replay at 5,000/s had 841, both without a wrong winner or a missing trade. On `543c0a5` they had 423 and 999, the second with 21% of the CPU stolen.

@@ -37,8 +37,6 @@ const MAX_LATE_REQUESTS: usize = 1_024;
 /// The least time between two requests for one purpose, unless the first returned something new.
 const RETRY_DELAY_MS: u64 = 50;
 const MAX_RECORDS_PER_READ: u32 = 4_096;
-/// The latency of a response with at most this many records is the wait for them, and says nothing of the link.
-const MAX_SMALL_RESPONSE_RECORDS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientOptions {
@@ -48,7 +46,7 @@ pub struct ClientOptions {
     pub audit_interval_ms: u64,
     /// The least time between two polls. Several blocks then share one response.
     pub poll_interval_ms: u64,
-    /// A second node is polled too once no record has arrived for this long, since the first may have stalled.
+    /// A second node is polled too once no record has arrived or been announced for this long, since the first may have stalled.
     /// See `journal/bug-short-windows-of-late-readers.md`.
     pub backup_poll_delay_ms: Option<u64>,
 }
@@ -310,6 +308,7 @@ impl LedgerClient {
                     || self.confirmations.is_pending(request_id)
                     || self.is_quorum_read(request_id)
             }
+            LedgerResponse::Sending { request_id } => self.sent_requests.contains_key(request_id),
             LedgerResponse::Changes { .. } => false,
         }
     }
@@ -342,6 +341,15 @@ impl LedgerClient {
             }
             LedgerResponse::Changes { receipts, change_count } => {
                 updates.extend(self.apply_changes(now_ms, node_index, receipts, change_count));
+            }
+            // A second copy would only delay the first. If it never arrives, the next audit replaces the node.
+            LedgerResponse::Sending { request_id } => {
+                if let Some(poll) = self.tasks.get(&Purpose::Poll)
+                    && (poll.node_index, poll.outstanding_request_id) == (node_index, Some(request_id))
+                    && self.tasks.contains_key(&Purpose::BackupPoll)
+                {
+                    self.postpone_backup_poll(now_ms, poll.due_ms.saturating_sub(now_ms));
+                }
             }
         }
         updates
@@ -722,12 +730,7 @@ impl LedgerClient {
             (Purpose::BackupPoll, _) => self.restart_poll(Purpose::Poll, node_index, now_ms),
             _ => {}
         }
-        // If the link has limited this response, a second copy of the next one would delay that too.
-        let latency_ms = now_ms.saturating_sub(sent.attempt.sent_ms);
-        self.postpone_backup_poll(
-            now_ms,
-            if updates.len() > MAX_SMALL_RESPONSE_RECORDS { 2 * latency_ms } else { 0 },
-        );
+        self.postpone_backup_poll(now_ms, 0);
     }
 
     fn apply_records(

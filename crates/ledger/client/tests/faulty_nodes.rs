@@ -139,7 +139,7 @@ fn create_fault(name: &str) -> Fault {
     match name {
         "silent" => Box::new(|_| None),
         "refusing" => Box::new(|response| match response {
-            LedgerResponse::Changes { .. } => None,
+            LedgerResponse::Changes { .. } | LedgerResponse::Sending { .. } => None,
             LedgerResponse::Submitted { digest, .. } => Some(LedgerResponse::Submitted {
                 digest,
                 status: SubmitStatus::Invalid { reason: InvalidReason::Malformed },
@@ -407,6 +407,25 @@ fn deliver_a_record_within_250_ms_although_the_polled_node_stalls() {
 }
 
 #[test]
+fn deliver_records_that_five_nodes_announce_and_never_send() {
+    let deposits = create_deposits(200);
+    for seed in 0..16 {
+        let mut fixture = create_following_fixture(seed, &[]);
+        fixture.fault =
+            Box::new(|response| matches!(response, LedgerResponse::Sending { .. }).then_some(response));
+
+        for block_deposits in deposits.chunks(20) {
+            block_deposits.iter().for_each(|deposit| _ = fixture.committee.submit(deposit));
+            fixture.run_for(100);
+        }
+        fixture.run_for(3_000);
+
+        let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
+        assert_eq!(receipts.count(), deposits.len(), "seed {seed}");
+    }
+}
+
+#[test]
 fn poll_one_node_while_records_keep_arriving() {
     let deposits = create_deposits(40);
 
@@ -437,7 +456,6 @@ fn keep_up_with_records_that_fill_two_thirds_of_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the copies of the second poll fill the link")]
 fn keep_up_after_a_burst_with_records_that_fill_half_of_a_slow_link() {
     let deposits = create_deposits(1_800);
     let mut fixture = create_following_fixture(0, &[]);

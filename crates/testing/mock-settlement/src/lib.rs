@@ -238,7 +238,9 @@ impl Core for MemoryNode {
                 _ => chain.history.answer_read(request, now_ms >= *due_ms),
             };
             let Some(result) = result else { return true };
-            effects.outbox.send(*peer, &LedgerResponse::Read { request_id: request.request_id, result });
+            for response in LedgerResponse::list_read_responses(request.request_id, result) {
+                effects.outbox.send(*peer, &response);
+            }
             false
         });
     }

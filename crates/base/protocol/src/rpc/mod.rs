@@ -147,9 +147,24 @@ pub enum LedgerResponse {
         receipts: Vec<Arc<Receipt>>,
         change_count: u32,
     },
+    /// Precedes a large [`Self::Read`] of records, so that its reader can tell a busy link from a stalled node.
+    Sending {
+        request_id: u64,
+    },
 }
 
 impl LedgerResponse {
+    /// Returns the messages that answer a read with `result`.
+    pub fn list_read_responses(request_id: u64, result: ReadResult) -> impl Iterator<Item = Self> {
+        const MAX_UNANNOUNCED_RECORDS: usize = 8;
+        let is_large = matches!(&result, ReadResult::Records { blocks, counts: None }
+            if blocks.iter().map(|block| block.records.len()).sum::<usize>() > MAX_UNANNOUNCED_RECORDS);
+        is_large
+            .then_some(Self::Sending { request_id })
+            .into_iter()
+            .chain([Self::Read { request_id, result }])
+    }
+
     /// Answers [`LedgerRequest::GetChanges`].
     pub fn from_changes(configuration: &crate::Configuration, change_count: u32) -> Self {
         let receipts = configuration.list_receipts_after(change_count);

@@ -54,8 +54,9 @@ impl Read {
     }
 
     pub fn send_result(&self, shared: &Shared, result: ReadResult) {
-        let response = LedgerResponse::Read { request_id: self.request.request_id, result };
-        shared.endpoint.send(Envelope::new(self.reader, &response));
+        for response in LedgerResponse::list_read_responses(self.request.request_id, result) {
+            shared.endpoint.send(Envelope::new(self.reader, &response));
+        }
     }
 }
 

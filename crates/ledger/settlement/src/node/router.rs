@@ -95,7 +95,9 @@ impl Router {
                 LedgerResponse::Changes { receipts, .. } if !receipts.is_empty() => {
                     drop(self.change_responses.try_send(receipts));
                 }
-                LedgerResponse::Changes { .. } | LedgerResponse::Submitted { .. } => {}
+                LedgerResponse::Changes { .. }
+                | LedgerResponse::Submitted { .. }
+                | LedgerResponse::Sending { .. } => {}
             },
             (Channel::SettlementPeer, Some(peer)) => match envelope.decode()? {
                 PeerMessage::Replica(message) => return Ok(Some(Input::Message { peer, message })),

@@ -304,7 +304,9 @@ impl SettlementNode {
             self.store.history.answer_read(request, is_due)
         };
         let Some(result) = result else { return false };
-        outbox.send(reader, &LedgerResponse::Read { request_id: request.request_id, result });
+        for response in LedgerResponse::list_read_responses(request.request_id, result) {
+            outbox.send(reader, &response);
+        }
         true
     }
 
