@@ -7,12 +7,12 @@ use vireo_crypto::ProofScheme;
 use crate::{ChangeAction, Configuration, GenesisSpec, Revision};
 
 /// The latest version of the rules.
-pub const RULES_VERSION: u32 = 2;
+pub const RULES_VERSION: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
-    /// The predicates below name what version 2 adds.
+    /// The predicates below name what each version adds.
     pub version: u32,
     pub proof_scheme: ProofScheme,
 }
@@ -55,6 +55,11 @@ impl Rules {
     /// Returns whether a window starts with [`crate::Event::WindowsStarted`], instead of in the block that opens it.
     pub fn has_certified_windows(self) -> bool {
         self.version >= 2
+    }
+
+    /// Returns whether a quote may have a [`crate::QuoteAuthorization::max_wall_time_ms`].
+    pub fn allows_quote_wall_bounds(self) -> bool {
+        self.version >= 3
     }
 }
 

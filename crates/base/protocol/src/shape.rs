@@ -25,6 +25,8 @@ pub enum ShapeError {
     InputBindingNotAllowed,
     #[error("the rules do not allow an order with a date_bound")]
     DateBoundNotAllowed,
+    #[error("the rules do not allow a quote with a max_wall_time_ms")]
+    WallTimeBoundNotAllowed,
 }
 
 pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -> Result<(), ShapeError> {
@@ -75,6 +77,13 @@ impl OrderAuthorization {
 }
 
 impl QuoteAuthorization {
+    pub fn check_wall_time_bound(&self, rules: Rules) -> Result<(), ShapeError> {
+        if self.max_wall_time_ms.is_some() && !rules.allows_quote_wall_bounds() {
+            return Err(ShapeError::WallTimeBoundNotAllowed);
+        }
+        Ok(())
+    }
+
     pub fn check_shape(&self, order: &OrderAuthorization) -> Result<(), ShapeError> {
         check_count("prices", self.prices.len(), order.lines.len(), order.lines.len())?;
         if self.dealer == order.client {

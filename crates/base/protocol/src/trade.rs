@@ -1,7 +1,8 @@
 //! What a client and a dealer sign, and the hidden statement that joins the two.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, Signature, hash, hash_all};
 
 use crate::{
@@ -11,7 +12,16 @@ use crate::{
 
 /// The client's side of a line: a buyer receives the traded asset and pays cash.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
@@ -21,7 +31,16 @@ pub enum Side {
 
 /// One of the two parties of a trade.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Party {
@@ -162,7 +181,7 @@ pub fn compute_order_nullifiers<'a>(
 }
 
 /// A dealer's authority to trade one order attempt at committed prices.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuoteAuthorization {
     pub dealer: PublicKey,
     /// One commitment for each line of the order.
@@ -172,6 +191,35 @@ pub struct QuoteAuthorization {
     pub expiry_ms: u64,
     /// A salted hash of the dealer's memo key, so that no coordinator can replace it.
     pub terms_digest: Digest,
+    /// The latest `wall_time_ms` of a block that honours it, so that a halt does not prolong it. Rules 1 and 2 allow none.
+    pub max_wall_time_ms: Option<u64>,
+}
+
+/// Set in the encoded count of a quote's prices if `max_wall_time_ms` follows its other fields.
+const WALL_BOUND_FLAG: u32 = 1 << 31;
+
+/// A quote without `max_wall_time_ms` has the encoding, and so the digest, of rules 1 and 2.
+impl BorshSerialize for QuoteAuthorization {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { dealer, prices, inputs, expiry_ms, terms_digest, max_wall_time_ms } = self;
+        let flagged_count = prices.len() as u32 | max_wall_time_ms.map_or(0, |_| WALL_BOUND_FLAG);
+        (dealer, flagged_count).serialize(writer)?;
+        prices.iter().try_for_each(|price| price.serialize(writer))?;
+        (inputs, expiry_ms, terms_digest).serialize(writer)?;
+        max_wall_time_ms.iter().try_for_each(|time_ms| time_ms.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for QuoteAuthorization {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (dealer, flagged_count): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        let price_count = (flagged_count & !WALL_BOUND_FLAG).to_le_bytes();
+        let prices = Vec::deserialize_reader(&mut price_count.chain(&mut *reader))?;
+        let (inputs, expiry_ms, terms_digest) = BorshDeserialize::deserialize_reader(reader)?;
+        let max_wall_time_ms =
+            (flagged_count & WALL_BOUND_FLAG != 0).then(|| u64::deserialize_reader(reader)).transpose()?;
+        Ok(Self { dealer, prices, inputs, expiry_ms, terms_digest, max_wall_time_ms })
+    }
 }
 
 impl QuoteAuthorization {

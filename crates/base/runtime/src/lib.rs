@@ -43,7 +43,7 @@ pub use machine::*;
 pub use monitor::{MetricsSource, Monitor, Probe};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use register::{
-    REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterStore, RegisterValue, Registers,
+    REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterStore, RegisterValue, Registers, TimeProbe,
     get_max_register_bytes,
 };
 pub use status::{Status, StatusRequest};

@@ -48,11 +48,20 @@ pub struct RegisterValue {
     pub ciphertext: Vec<u8>,
 }
 
+/// The node returns it unchanged with its time.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct TimeProbe {
+    pub nonce: u64,
+    /// On the sender's monotonic clock.
+    pub sent_ms: u64,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum RegisterRequest {
     List { request_id: u64 },
     Get { index: u16 },
     Put(RegisterValue),
+    GetTime(TimeProbe),
 }
 
 impl Message for RegisterRequest {
@@ -66,13 +75,16 @@ pub enum RegisterResponse {
     Versions {
         request_id: u64,
         versions: Vec<(u16, u64)>,
-        /// The node's clock. Unlike a header's time, it also runs during a halt.
-        unix_time_ms: u64,
     },
     Value(RegisterValue),
     Stored {
         index: u16,
         version: u64,
+    },
+    /// The node's clock. Unlike a header's time, it also runs during a halt.
+    Time {
+        probe: TimeProbe,
+        unix_time_ms: u64,
     },
 }
 
@@ -128,8 +140,9 @@ impl Registers {
             RegisterRequest::List { request_id } => {
                 let values = self.0.get(&owner).into_iter().flat_map(BTreeMap::values);
                 let versions = values.map(|value| (value.index, value.version)).collect();
-                RegisterResponse::Versions { request_id, versions, unix_time_ms }
+                RegisterResponse::Versions { request_id, versions }
             }
+            RegisterRequest::GetTime(probe) => RegisterResponse::Time { probe, unix_time_ms },
             RegisterRequest::Get { index } => RegisterResponse::Value(self.get_value(&owner, index)?.clone()),
             RegisterRequest::Put(RegisterValue { index, .. }) => {
                 RegisterResponse::Stored { index, version: self.get_value(&owner, index)?.version }

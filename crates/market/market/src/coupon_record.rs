@@ -175,12 +175,6 @@ impl Market {
         records
     }
 
-    /// Returns whether rules 2 apply, but an order that expires at `expiry_ms` cannot outlast a record time.
-    pub fn expires_before_first_record(&self, configuration: &Configuration, expiry_ms: u64) -> bool {
-        configuration.get_rules().allows_date_bounds()
-            && expiry_ms <= self.find_first_record_time_ms(configuration)
-    }
-
     /// Returns the ledger time from which gateways record holders.
     fn find_first_record_time_ms(&self, configuration: &Configuration) -> u64 {
         if configuration.get_genesis_spec().get_rules().allows_remittances() {

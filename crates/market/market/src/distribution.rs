@@ -3,7 +3,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{Configuration, DateBound, Header};
+use vireo_protocol::{Configuration, DateBound};
 
 use crate::{BondInstrument, Date, Instrument, InstrumentId, InstrumentKind, Market, ROLL_OVERLAP_MS};
 
@@ -36,31 +36,10 @@ impl Market {
         self.quote_timeout_ms + ROLL_OVERLAP_MS
     }
 
-    fn includes_bond<'a>(&self, mut instruments: impl Iterator<Item = &'a InstrumentId>) -> bool {
-        instruments.any(|id| self.get_instrument(id).and_then(Instrument::get_bond_terms).is_some())
-    }
-
     /// Returns whether an order in `instruments` must sign a date bound. The next coupon's date is irrelevant, since a
     /// correction or several rolls can detach any coupon within the order's lifetime.
-    pub fn requires_date_bound<'a>(
-        &self,
-        configuration: &Configuration,
-        instruments: impl Iterator<Item = &'a InstrumentId>,
-    ) -> bool {
-        configuration.get_rules().allows_date_bounds() && self.includes_bond(instruments)
-    }
-
-    /// Returns whether a trade under rules 1 could execute after a record time if the block after `header` adopts rules 2.
-    pub fn may_outlast_adoption<'a>(
-        &self,
-        configuration: &Configuration,
-        header: Option<&Header>,
-        instruments: impl Iterator<Item = &'a InstrumentId>,
-        expiry_ms: u64,
-    ) -> bool {
-        !configuration.get_rules().allows_date_bounds()
-            && header.is_none_or(|header| expiry_ms > header.ledger_time_ms + self.get_adoption_overlap_ms())
-            && self.includes_bond(instruments)
+    pub fn requires_date_bound<'a>(&self, mut instruments: impl Iterator<Item = &'a InstrumentId>) -> bool {
+        instruments.any(|id| self.get_instrument(id).and_then(Instrument::get_bond_terms).is_some())
     }
 
     /// Returns the widest bound within which this market's date is the current one, or `None` if it lacks an update.

@@ -4,6 +4,7 @@ mod accrued;
 mod auction;
 mod calendar;
 mod change;
+mod collar;
 mod coupon_record;
 mod currency;
 mod date;

@@ -69,6 +69,8 @@ pub struct AuctionTerms {
     pub dealers: Vec<PublicKey>,
     /// The committed limit of each line.
     pub limits: Vec<u64>,
+    /// If any limit is a collar: the [`crate::Market::get_published_unix_ms`] of the client's gateway.
+    pub collar_published_unix_ms: Option<u64>,
     /// A quote that expires before this ledger time, and before the order, cannot win. Its trade might reach the ledger
     /// too late, which would let the dealer win without having to trade.
     pub min_quote_expiry_ms: u64,

@@ -263,6 +263,7 @@ impl<'a> Verifier<'a> {
         check_response_fields(order, response)?;
         match response {
             Response::Quote(quote @ Quote { authorization: Signed { body, .. }, terms }) => {
+                body.check_wall_time_bound(self.configuration.get_rules())?;
                 let dealer = self.market.get_member_by_account(&body.dealer);
                 ensure(!dealer.is_some_and(|dealer| dealer.is_suspended), VerificationError::Suspended)?;
                 let mut prices = order.request.terms.lines.iter().zip(&terms.prices);

@@ -60,8 +60,14 @@ pub fn create_quote(
     expiry_ms: u64,
     rng: &mut impl CryptoRng,
 ) -> Quote {
-    let draft =
-        QuoteDraft { order_digest: *order_digest, prices, funding, expiry_ms, memo_salt: rng.random() };
+    let draft = QuoteDraft {
+        order_digest: *order_digest,
+        prices,
+        funding,
+        expiry_ms,
+        max_wall_time_ms: None,
+        memo_salt: rng.random(),
+    };
     create_quotes(vec![(keys, draft)], rng).remove(0)
 }
 
@@ -71,6 +77,8 @@ pub struct QuoteDraft {
     pub prices: Vec<u64>,
     pub funding: Funding,
     pub expiry_ms: u64,
+    /// See [`QuoteAuthorization::max_wall_time_ms`].
+    pub max_wall_time_ms: Option<u64>,
     /// Precedes the dealer's memo in the trade.
     pub memo_salt: [u8; 16],
 }
@@ -93,6 +101,7 @@ pub fn create_quotes(mut drafts: Vec<(&AccountKeys, QuoteDraft)>, rng: &mut impl
             inputs: std::mem::take(&mut draft.funding.inputs),
             expiry_ms: draft.expiry_ms,
             terms_digest,
+            max_wall_time_ms: draft.max_wall_time_ms,
         })
         .collect();
     let digests = compute_quote_digests(drafts.iter().map(|(_, draft)| &draft.order_digest).zip(&bodies));

@@ -57,6 +57,8 @@ pub struct UnsignedOrder<'a> {
     pub memo_salt: [u8; 16],
     pub input_binding: InputBinding,
     pub date_bound: Option<DateBound>,
+    /// Whether any limit of `draft` is the market's collar.
+    pub has_collar: bool,
     /// See [`RequestTerms::expiry_reduction_ms`].
     pub expiry_reduction_ms: u32,
 }
@@ -109,7 +111,15 @@ pub fn create_order_with_salt(
     (input_binding, date_bound): (InputBinding, Option<DateBound>),
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
-    let order = UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms: 0 };
+    let order = UnsignedOrder {
+        keys,
+        draft,
+        memo_salt,
+        input_binding,
+        date_bound,
+        has_collar: false,
+        expiry_reduction_ms: 0,
+    };
     Ok(create_orders(network_id, market, vec![order], rng)?.remove(0))
 }
 
@@ -140,11 +150,11 @@ pub fn create_orders(
 
 fn create_terms<'a>(
     market: &Market,
-    UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, expiry_reduction_ms }: UnsignedOrder<
-        'a,
-    >,
+    order: UnsignedOrder<'a>,
     rng: &mut impl CryptoRng,
 ) -> Result<UncommittedOrder<'a>, DraftError> {
+    let UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, has_collar, expiry_reduction_ms } =
+        order;
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
     let mut currencies = Vec::new();
     for DraftLine { instrument: id, side, quantity, limit_price } in draft.lines {
@@ -164,6 +174,7 @@ fn create_terms<'a>(
     let auction_terms = AuctionTerms {
         dealers,
         limits,
+        collar_published_unix_ms: has_collar.then(|| market.get_published_unix_ms()),
         min_quote_expiry_ms: draft.min_quote_expiry_ms,
         currency_values: market.list_currency_values(&currencies, &draft.currency_values)?,
         funding: draft.funding.totals,

@@ -189,9 +189,7 @@ impl<C: MarketCore> MarketFollower<C> {
             }
             _ => return,
         }
-        let (sequence, published_unix_ms) =
-            (self.market.get_update_count(), self.market.get_published_unix_ms());
-        effects.outbox.send(envelope.peer, &MarketMessage::Stored { sequence, published_unix_ms });
+        effects.outbox.send(envelope.peer, &MarketMessage::create_report(&self.market));
     }
 
     fn get_reserved_unix_ms(&self) -> u64 {

@@ -46,6 +46,14 @@ impl Message for MarketMessage {
 }
 
 impl MarketMessage {
+    /// Returns the [`Self::Stored`] of a node that holds `market`.
+    pub fn create_report(market: &Market) -> Self {
+        Self::Stored {
+            sequence: market.get_update_count(),
+            published_unix_ms: market.get_published_unix_ms(),
+        }
+    }
+
     /// Returns as many updates of `market` from `first_index` on as fit one message.
     pub fn from_market(market: &Market, first_index: u64) -> Self {
         let updates = market.list_updates(first_index).iter().map(|committed| committed.update.clone());

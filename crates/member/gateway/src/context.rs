@@ -13,6 +13,7 @@ use crate::{
     accounts::{AccountIndex, Accounts},
     api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
+    clock::WallClock,
     dealers::{AnswerLog, SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
     failures::FailureLog,
@@ -86,6 +87,7 @@ pub struct Completion(pub(crate) Completed);
 
 pub(crate) struct Context {
     pub now_ms: u64,
+    pub clock: WallClock,
     /// The driver's effects, for the duration of one call of the core.
     pub effects: Effects<Completion>,
     pub configuration: Arc<Configuration>,

@@ -6,6 +6,7 @@
 mod accounts;
 pub mod api;
 mod auctions;
+mod clock;
 mod context;
 mod dealers;
 mod distributions;

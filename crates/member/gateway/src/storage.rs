@@ -35,7 +35,7 @@ use crate::{
 
 /// Within the data directory.
 const LOG_DIRECTORY: &str = "log";
-const LOG_VERSION: u32 = 5;
+const LOG_VERSION: u32 = 6;
 /// A checkpoint of this version ends before [`CheckpointHistory::answers`].
 const VERSION_4: u32 = 4;
 
@@ -89,6 +89,10 @@ pub(crate) enum LogRecord {
     InputsReleased(Vec<Nullifier>),
     /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
     FailedOrderCancelled(Nullifier),
+    /// The settlement nodes' clocks have stepped, and the wall deadlines of the open orders with them.
+    ClockStepped {
+        delta_ms: i64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -298,6 +302,7 @@ pub(crate) fn recover_state(
             LogRecord::DeadlineSet { nullifier, deadline_ms } => {
                 orders.restore_deadline(nullifier, deadline_ms)
             }
+            LogRecord::ClockStepped { delta_ms } => orders.shift_wall_deadlines(delta_ms),
             LogRecord::Answer(record) => context.answers.apply_record(record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::InputsReleased(nullifiers) => orders.restore_exemptions(nullifiers),

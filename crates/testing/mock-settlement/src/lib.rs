@@ -41,6 +41,8 @@ struct Chain {
     /// They follow the other submissions of a block, as on a real committee.
     instructions: Vec<Arc<VerifiedSubmission>>,
     is_halted: bool,
+    /// The latest local time of any node, which is the wall time of all. A restart sets only a node's own time back.
+    wall_time_ms: u64,
     block_interval_ms: u64,
     certification_delay_ms: u64,
     /// The timestamp and the submissions of each block that is not yet executed.
@@ -114,6 +116,7 @@ impl MemoryCommittee {
             mempool: Vec::new(),
             instructions: Vec::new(),
             is_halted: false,
+            wall_time_ms: 0,
             block_interval_ms: BLOCK_INTERVAL_MS,
             certification_delay_ms: 0,
             proposals: VecDeque::new(),
@@ -219,12 +222,16 @@ impl Core for MemoryNode {
                     LedgerResponse::from_changes(&self.committee.get_configuration(), change_count);
                 effects.outbox.send(envelope.peer, &response);
             }
-            Err(_) => effects.outbox.envelopes.extend(self.registers.handle_request(now_ms, &envelope)),
+            Err(_) => {
+                let wall_time_ms = self.committee.0.borrow().wall_time_ms.max(now_ms);
+                effects.outbox.envelopes.extend(self.registers.handle_request(wall_time_ms, &envelope))
+            }
         }
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<()>) {
         let mut chain = self.committee.0.borrow_mut();
+        chain.wall_time_ms = chain.wall_time_ms.max(now_ms);
         if !chain.is_halted {
             chain.advance(now_ms);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::PublicKey;
 use vireo_market::{Order, messages::MAX_ORDER_LIFETIME_MS};
+use vireo_market_sync::MarketMessage;
 use vireo_protocol::wire::Message;
 use vireo_runtime::Priority;
 
@@ -62,6 +63,15 @@ impl Context {
 
     pub fn estimate_ledger_time_ms(&self) -> u64 {
         self.disputes.estimate_ledger_time_ms(self.now_ms)
+    }
+
+    /// Returns whether `order` has the collar of a replaced price publication, and then tells its gateway of the latest.
+    pub fn report_outdated_collar(&mut self, order: &Order) -> bool {
+        let is_outdated = self.committee.market.has_outdated_collar(order);
+        if is_outdated && let Some(gateway) = self.committee.find_client_gateway(order) {
+            self.send(gateway, &MarketMessage::create_report(&self.committee.market));
+        }
+        is_outdated
     }
 
     pub fn check_expiry(&self, order: &Order) -> Result<(), ExpiryError> {

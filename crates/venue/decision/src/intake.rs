@@ -96,7 +96,10 @@ impl Intake<'_> {
         }
     }
 
-    fn check_terms(&self, order: &Order) -> Result<(), OrderRefusal> {
+    fn check_terms(&mut self, order: &Order) -> Result<(), OrderRefusal> {
+        if self.context.report_outdated_collar(order) {
+            return Err(OrderRefusal::Busy { retry_after_ms: MARKET_RETRY_MS });
+        }
         let committee = &self.context.committee;
         match check_order(&committee.market, order, committee.venue) {
             Ok(()) => self

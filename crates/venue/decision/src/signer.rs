@@ -245,7 +245,16 @@ fn review_auction(
     verified: &VerifiedAuction,
     root: &Digest,
 ) -> Result<u64, RejectReason> {
-    context.check_expiry(&verified.auction.order).map_err(|_| RejectReason::Invalid)?;
+    let order = &verified.auction.order;
+    context.check_expiry(order).map_err(|_| RejectReason::Invalid)?;
+    // A publication during the auction voids only a match that is outside its collar.
+    if context.report_outdated_collar(order)
+        && (verified.auction.select_winner()).is_ok_and(|best| {
+            !context.committee.market.are_within_collars(order, &best.winner.quote.terms.prices)
+        })
+    {
+        return Err(RejectReason::Invalid);
+    }
     if endorser
         .get_store()
         .find_resendable_root(verified.order_digest)

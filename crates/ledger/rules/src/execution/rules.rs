@@ -247,7 +247,11 @@ impl<'a, S: Storage> Executor<'a, S> {
             || instruction.date_bound.is_some_and(|bound| bound.is_exceeded(&self.transition.header))
         {
             Some(Refusal::Expired)
-        } else if self.now_ms >= instruction.quote_expiry_ms {
+        } else if self.now_ms >= instruction.quote_expiry_ms
+            || instruction
+                .quote_max_wall_time_ms
+                .is_some_and(|max_ms| self.transition.header.wall_time_ms > max_ms)
+        {
             Some(Refusal::QuoteExpired)
         } else if !self.transition.sets.are_unspent(&effects.client.spent_notes) {
             Some(Refusal::InputSpent)

@@ -107,6 +107,7 @@ impl SubmissionBuilder {
             terms_digest: Digest::default(),
         };
         let quote = QuoteAuthorization {
+            max_wall_time_ms: None,
             dealer: dealer_inputs[0].owner,
             prices: vec![self.select_commitment()],
             inputs: dealer_inputs.iter().map(|note| note.body).collect(),

@@ -120,6 +120,7 @@ pub(super) fn derive_instructions(
             order_expiry_ms: trade.order.body.expiry_ms,
             date_bound: trade.order.body.date_bound,
             quote_expiry_ms: trade.quote.body.expiry_ms,
+            quote_max_wall_time_ms: trade.quote.body.max_wall_time_ms,
         });
     }
     certificates.check_all_used()?;

@@ -68,6 +68,7 @@ fn check_instructions(
         instruction.trade.check_shape(batch.venue)?;
         instruction.trade.order.body.check_input_binding(rules)?;
         instruction.trade.order.body.check_date_bound(rules)?;
+        instruction.trade.quote.body.check_wall_time_bound(rules)?;
         value_count += instruction.trade.count_proved_values();
         match &instruction.backing {
             Backing::Claim { .. } if !instruction.trade.order.body.is_claim_allowed => {

@@ -39,6 +39,7 @@ pub(crate) struct VerifiedInstruction {
     pub order_expiry_ms: u64,
     pub date_bound: Option<vireo_protocol::DateBound>,
     pub quote_expiry_ms: u64,
+    pub quote_max_wall_time_ms: Option<u64>,
 }
 
 /// A decision that `key_set` certified and whose ranking is proved. Execution compares it with the claim.

@@ -422,7 +422,7 @@ fn verify_each_proof_under_the_rules_that_its_submission_names() {
     let rename_rules = |rules_revision| Submission::Payment(Payment { rules_revision, ..payment.clone() });
     assert!(matches!(find_error(configuration, rename_rules(0)), Some(ValidationError::Proof(_))));
     assert_eq!(find_error(configuration, rename_rules(2)), Some(ValidationError::UnknownRules(2)));
-    for version in [1, 2, 3] {
+    for version in [1, 2, vireo_protocol::RULES_VERSION + 1] {
         assert!(
             configuration
                 .create_change(ChangeAction::AdoptRules(Rules { version, ..rules }), Vec::new())

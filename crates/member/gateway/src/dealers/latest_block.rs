@@ -8,19 +8,28 @@ use vireo_protocol::DateBound;
 use super::requests::EXPIRY_TOLERANCE_MS;
 use crate::{context::Context, orders::WALL_TIME_MARGIN_MS};
 
+impl Context {
+    /// Returns the `max_wall_time_ms` of a quote that starts now, and whose dealer has stated `lifetime_ms`, or `u64::MAX`.
+    ///
+    /// Without a stated lifetime, the bound outlasts that of every correct client's attempt.
+    pub fn compute_quote_wall_bound_ms(&self, lifetime_ms: u64) -> Option<u64> {
+        let max_lifetime_ms = self.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS + WALL_TIME_MARGIN_MS;
+        let is_allowed = self.configuration.get_rules().allows_quote_wall_bounds();
+        is_allowed.then(|| self.get_wall_time_ms() + lifetime_ms.min(max_lifetime_ms))
+    }
+}
+
 /// The times at which the latest block became complete.
 #[derive(Default)]
 pub(super) struct LatestBlock {
     ledger_time_ms: u64,
-    wall_time_ms: u64,
     local_time_ms: u64,
 }
 
 impl LatestBlock {
     pub fn record_block(&mut self, context: &Context, ledger_time_ms: u64) {
         if ledger_time_ms > self.ledger_time_ms {
-            let wall_time_ms = context.ledger.get_header().map_or(0, |header| header.wall_time_ms);
-            *self = Self { ledger_time_ms, wall_time_ms, local_time_ms: context.now_ms };
+            *self = Self { ledger_time_ms, local_time_ms: context.now_ms };
         }
     }
 
@@ -40,8 +49,7 @@ impl LatestBlock {
     /// otherwise get an option that outlasts the halt by its duration.
     pub fn compute_max_expiry_ms(&self, context: &Context, date_bound: Option<DateBound>) -> u64 {
         let max_lifetime_ms = context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
-        let max_wall_time_ms =
-            self.wall_time_ms + self.compute_age_ms(context) + max_lifetime_ms + WALL_TIME_MARGIN_MS;
+        let max_wall_time_ms = context.get_wall_time_ms() + max_lifetime_ms + WALL_TIME_MARGIN_MS;
         let start_ms = if date_bound.is_some_and(|bound| bound.max_wall_time_ms <= max_wall_time_ms) {
             self.compute_max_ledger_time_ms(context)
         } else {

@@ -74,6 +74,8 @@ struct Answer {
     expiry_ms: u64,
     /// When the dealer's quote was accepted.
     quoted_ms: u64,
+    /// See [`vireo_protocol::QuoteAuthorization::max_wall_time_ms`].
+    max_wall_time_ms: Option<u64>,
     /// `None` until the dealer's first call, valid or not.
     lease: Option<LeaseId>,
     /// Whether the allocator has the quote, with inputs or waiting for them.

@@ -176,6 +176,7 @@ impl Dealers {
         let answer = self.find_answer(&digest, dealer).expect("the answer was just found");
         (answer.state, answer.prices, answer.expiry_ms) = (Some(QuoteState::Waiting), prices, expiry_ms);
         (answer.has_reservation, answer.quoted_ms) = (true, context.now_ms);
+        answer.max_wall_time_ms = context.compute_quote_wall_bound_ms(lifetime_ms);
         match reservation {
             Ok(()) => {
                 self.share_times.insert((share_ms, digest, dealer));
@@ -325,7 +326,7 @@ impl Dealers {
             return self.decline_request(context, digest, dealer, DeclineReason::Dealer);
         }
         let (prices, expiry_ms, order_alias) = (answer.prices.clone(), answer.expiry_ms, answer.order_alias);
-        let received_ms = self.requests[digest].received_ms;
+        let (max_wall_time_ms, received_ms) = (answer.max_wall_time_ms, self.requests[digest].received_ms);
         context.log_quoted_expiry(self.get_full_expiry_ms(digest));
         if self.exclusive_quotes.contains(&(received_ms, *digest, dealer)) {
             context.accounts.update_allocator(dealer).cancel_exclusive_requests(Holder::Quote(*digest));
@@ -333,7 +334,8 @@ impl Dealers {
         let account = &context.accounts[dealer];
         let (keys, funding) = (account.keys.clone(), account.create_funding(inputs));
         let memo_salt = order_alias.create_memo_salt(&mut context.rng);
-        let draft = QuoteDraft { order_digest: *digest, prices, funding, expiry_ms, memo_salt };
+        let draft =
+            QuoteDraft { order_digest: *digest, prices, funding, expiry_ms, max_wall_time_ms, memo_salt };
         self.unsigned_quotes.push(context.now_ms, UnsignedQuote { dealer, keys, draft });
         self.finish_waiting(context, digest, dealer, QuoteState::Sent);
     }

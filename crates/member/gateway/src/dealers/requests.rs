@@ -291,11 +291,10 @@ impl Dealers {
             if context.is_date_bound_exceeded(authorization.date_bound) {
                 return send_decline(context, sender, venue, digest, dealer);
             }
-            // The dealers that have not read the adoption of rules 2 quote for an order under rules 1.
-            let is_under_rules_1 = authorization.date_bound.is_none()
-                && context.market.expires_before_first_record(&context.configuration, order_expiry_ms);
-            // The client's gateway may have a change that this one lacks.
-            if !is_under_rules_1 && context.may_cross_record_time(&request) {
+            // The client's gateway may have a change that this one lacks. No correct client orders under rules 1.
+            if !context.configuration.get_rules().allows_date_bounds()
+                || context.may_cross_record_time(&request)
+            {
                 return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
             }
             if has_narrow_bound
@@ -336,6 +335,7 @@ impl Dealers {
                 prices: Vec::new(),
                 stated_lifetime_ms: None,
                 expiry_ms: open.expiry_ms,
+                max_wall_time_ms: None,
                 quoted_ms: 0,
                 lease: None,
                 has_reservation: false,

@@ -100,18 +100,9 @@ impl Context {
     pub fn may_cross_record_time(&self, request: &Request) -> bool {
         let (Self { market, configuration, .. }, date) = (self, request.terms.settlement_date);
         let instruments = request.terms.lines.iter().map(|line| &line.instrument);
-        let expiry_ms = request.authorization.body.expiry_ms;
-        if market.may_outlast_adoption(
-            configuration,
-            self.ledger.get_header(),
-            instruments.clone(),
-            expiry_ms,
-        ) {
-            return true;
-        }
         !(request.authorization.body.date_bound)
             .is_some_and(|bound| market.is_date_bound_safe(configuration, bound, date))
-            && market.requires_date_bound(configuration, instruments)
+            && market.requires_date_bound(instruments)
     }
 }
 

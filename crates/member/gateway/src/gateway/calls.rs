@@ -97,7 +97,7 @@ impl GatewayCore {
     /// Returns the current time of the clock by which a front end dates its orders.
     fn get_receipt_time_ms(&self) -> u64 {
         let ledger_unix_ms = self.ledger_clock.as_ref().and_then(LedgerClock::estimate_time_ms);
-        self.context.get_unix_time_ms().max(ledger_unix_ms.unwrap_or(0))
+        self.context.get_receipt_time_ms().max(ledger_unix_ms.unwrap_or(0))
     }
 
     fn submit_order(

@@ -18,7 +18,7 @@ use vireo_protocol::{
     rpc::LedgerRequest,
     wire::{Channel, Envelope},
 };
-use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext};
+use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext, RegisterRequest, RegisterResponse};
 use vireo_wallet::{Allocation, Shortfall};
 
 use self::update_queue::UpdateQueue;
@@ -26,6 +26,7 @@ use crate::{
     accounts::{Accounts, Holder},
     api::{EventKind, Failure, MembersFile, Reply},
     auctions::AuctionRecorder,
+    clock::WallClock,
     context::{Completed, Completion, Context, SyncAction},
     dealers::{Dealers, Presence},
     distributions::Distributions,
@@ -61,6 +62,9 @@ impl GatewayCore {
         let mut rng = ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/gateway", &()).expose_bytes());
         let mut context = Context {
             now_ms: 0,
+            clock: WallClock::new(
+                ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/clock", &()).expose_bytes()).random(),
+            ),
             effects: Effects::default(),
             ledger: LedgerClients::new(
                 node.configuration.clone(),
@@ -133,10 +137,9 @@ impl GatewayCore {
         Ok(self)
     }
 
-    /// `get_unix_time_ms` returns the host's time, given the current `now_ms`. Without it, attempts expire on a slow committee.
+    /// `get_unix_time_ms` returns the host's time, given the current `now_ms`.
     pub fn with_host_clock(mut self, get_unix_time_ms: fn(u64) -> u64) -> Self {
-        self.orders.set_host_clock(get_unix_time_ms);
-        self.context.replicas.controls.host_clock = Some(get_unix_time_ms);
+        self.context.clock.host_clock = Some(get_unix_time_ms);
         self
     }
 
@@ -176,8 +179,18 @@ impl GatewayCore {
                 }
                 return self.queue_ledger_updates(updates);
             }
-            Channel::Register => envelope.decode().map(|response| {
-                self.context.replicas.client.handle_response(self.context.now_ms, &envelope.peer, response)
+            Channel::Register => envelope.decode().map(|response| match response {
+                RegisterResponse::Time { probe, unix_time_ms } => {
+                    if let Some(delta_ms) = self.context.record_node_time(&envelope.peer, probe, unix_time_ms)
+                    {
+                        self.orders.handle_clock_step(&mut self.context, delta_ms);
+                    }
+                }
+                _ => self.context.replicas.client.handle_response(
+                    self.context.now_ms,
+                    &envelope.peer,
+                    response,
+                ),
             }),
             Channel::ToMember => self.handle_venue_message(envelope),
             Channel::ToVenue => envelope.decode().map(|message| {
@@ -360,7 +373,8 @@ impl GatewayCore {
             orders.handle_limits_change(context, account);
             dealers.handle_limits_change(context, account);
         }
-        let Context { now_ms, replicas, configuration, effects, .. } = context;
+        let Context { now_ms, clock, replicas, configuration, effects, .. } = context;
+        clock.send_due_probes(*now_ms, configuration, &mut effects.outbox);
         // Another process may have held the lease meanwhile, and changed the controls.
         dealers.is_fenced &= self.is_lease_missing || !replicas.failures.is_exclusive(*now_ms);
         replicas.client.send_requests(*now_ms, configuration, &mut effects.outbox);
@@ -378,7 +392,7 @@ impl GatewayCore {
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
         self.orders.advance(&mut self.context, are_receipts_late);
         if let Some(clock) = self.ledger_clock.as_ref().filter(|_| self.is_ready()) {
-            clock.record_header(self.orders.get_header_arrival_time_ms());
+            clock.set_time_ms(self.context.get_wall_time_ms());
         }
         self.orders.price_requests.advance(&mut self.context);
         self.serve_allocations();
@@ -444,6 +458,7 @@ impl Core for GatewayCore {
             context.ledger.get_next_deadline_ms().filter(|_| self.can_read_ledger()),
             self.can_apply_ledger_updates().then_some(0),
             context.accounts.get_next_deadline_ms(),
+            Some(context.clock.get_next_deadline_ms()),
             context.replicas.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             context.log.get_next_deadline_ms(),
@@ -472,6 +487,7 @@ impl Core for GatewayCore {
             // The watcher challenges a claim whose decision it cannot fetch.
             Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
             Err(_) if is_protective_submission(envelope) => LeaseRequirement::None,
+            Err(_) if matches!(envelope.decode(), Ok(RegisterRequest::GetTime(_))) => LeaseRequirement::None,
             _ => LeaseRequirement::Quorum,
         }
     }

@@ -103,8 +103,8 @@ impl Orders {
     ) {
         let client = context.accounts[account].keys.get_account();
         let is_held = context.accounts[account].held_orders.expects_new_order(&order.order_id);
-        let (lifetime, bounds) =
-            Lifetime::start(context, self.wall_clock.estimate_time_ms(context.now_ms), &order, is_held);
+        self.record_latest_header(context);
+        let (lifetime, bounds) = Lifetime::start(context, &self.block_rate, &order, is_held);
         let stored = StoredOrder { client, order, attempt_count: 0, lifetime, failure: None };
         context.log.append_change(LogRecord::OrderAccepted(stored.clone()));
         context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));

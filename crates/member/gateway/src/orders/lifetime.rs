@@ -8,9 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::Market;
 use vireo_protocol::{Header, Nullifier};
 
-use super::{Orders, Phase};
+use super::{Orders, Phase, block_rate::BlockRate};
 use crate::{
     api::{Failure, NewOrder},
+    clock::MAX_DRIFT_MS,
     context::{Context, ORDER_EXPIRY_MARGIN_MS, SyncAction},
     replicas::EXCLUSIVE_DURATION_MS,
     storage::{LogRecord, StoredOrder},
@@ -33,14 +34,6 @@ const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
 /// The deadline of an order that was accepted while no block arrived. The ledger was then either halted or running
 /// out of the gateway's reach, and only a later block tells which.
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
-/// The number of recent intervals between blocks that show whether the committee is slow.
-const BLOCK_INTERVAL_COUNT: usize = 4;
-/// A header that would set the wall clock back by more than this is an old one.
-const MAX_UNAUDITED_STEP_BACK_MS: u64 = 1_000;
-/// After an old header and this many more, none is from before the halt in which a process may have started or reconnected.
-const MAX_EARLIER_BLOCK_COUNT: u64 = 16;
-/// Bounds a header's age at its arrival, as a multiple of the time by which ledger time falls behind in one block.
-const MAX_DELAY_FACTOR: u64 = 8;
 
 pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
     market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
@@ -73,18 +66,17 @@ pub(super) struct AttemptBounds {
 }
 
 impl Lifetime {
-    /// Starts the lifetime of a valid `order` that is accepted at the Unix time `wall_time_ms`.
+    /// Starts the lifetime of a valid `order` that is accepted now.
     ///
     /// `is_held` means that a front end of this process has received the order, and has had no answer to it yet.
     pub(super) fn start(
         context: &Context,
-        wall_time_ms: u64,
+        block_rate: &BlockRate,
         order: &NewOrder,
         is_held: bool,
     ) -> (Self, AttemptBounds) {
         let lifetime_ms = order.get_lifetime_ms(&context.market);
-        // A front end dates an order by the later of the ledger's clock and the host's.
-        let unix_ms = wall_time_ms.max(context.get_unix_time_ms());
+        let unix_ms = context.get_receipt_time_ms();
         let age_ms = order.received_unix_ms.map_or(0, |received_ms| unix_ms.saturating_sub(received_ms));
         // A front end's log is one more disk that may hold a finally failed order.
         let lease_age_ms = if is_held { 0 } else { age_ms };
@@ -93,12 +85,10 @@ impl Lifetime {
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };
         let ledger_time_ms = context.estimate_ledger_time_ms();
         // The estimate assumes a halt when no block arrives, but the gateway may only be disconnected.
-        let max_ledger_time_ms = (context.ledger.get_header())
-            .map_or(0, |header| header.ledger_time_ms + wall_time_ms.saturating_sub(header.wall_time_ms));
-        let is_time_known = max_ledger_time_ms <= ledger_time_ms;
+        let is_time_known = block_rate.compute_max_ledger_time_ms(context.now_ms) <= ledger_time_ms;
         let lifetime = Self {
             deadline_ms: if is_time_known { ledger_time_ms + remaining_ms } else { UNKNOWN_DEADLINE_MS },
-            wall_deadline_ms: wall_time_ms + remaining_ms,
+            wall_deadline_ms: context.get_wall_time_ms() + remaining_ms,
             lease_end_ms: ledger_time_ms + lease_ms,
         };
         (
@@ -120,15 +110,15 @@ impl Lifetime {
         self.wall_deadline_ms == u64::MAX
     }
 
-    /// Returns the bounds of an order that an earlier process stored. `header` and `wall_time_ms` are current.
+    /// Returns the bounds of an order that an earlier process stored. `header` is the latest.
     ///
     /// The lease is renewable only if no earlier process can have seen its end, and so reported a final failure.
-    pub(super) fn resume(&self, now_ms: u64, header: &Header, wall_time_ms: u64) -> AttemptBounds {
+    pub(super) fn resume(&self, context: &Context, header: &Header) -> AttemptBounds {
         let is_renewable = header.ledger_time_ms + RESTART_MARGIN_MS < self.lease_end_ms;
         let max_expiry_ms = if is_renewable { self.deadline_ms } else { self.lease_end_ms };
         let remaining_ms = (max_expiry_ms.saturating_sub(header.ledger_time_ms))
-            .min(self.wall_deadline_ms.saturating_sub(wall_time_ms));
-        AttemptBounds { max_expiry_ms, stop_ms: now_ms + remaining_ms }
+            .min(self.wall_deadline_ms.saturating_sub(context.get_wall_time_ms()));
+        AttemptBounds { max_expiry_ms, stop_ms: context.now_ms + remaining_ms }
     }
 }
 
@@ -175,6 +165,8 @@ impl Orders {
                 && order.is_synced
                 && !matches!(order.phase, Phase::Restored)
                 && let Some(header) = context.ledger.get_header()
+                // A header that is ahead of the clock is from before a step back.
+                && header.wall_time_ms <= context.get_wall_time_ms() + MAX_DRIFT_MS
                 && header.wall_time_ms + terms.get_lifetime_ms(&context.market) >= lifetime.wall_deadline_ms
             {
                 // Both times are the header's own, since it can be an old one that came with a backlog of records.
@@ -196,13 +188,20 @@ impl Orders {
         }
     }
 
-    pub fn set_host_clock(&mut self, host_clock: HostClock) {
-        self.wall_clock.host_clock = Some(host_clock);
+    /// Logs a step of the wall clock, so that a restart finds the same remaining lifetimes as this process.
+    pub fn handle_clock_step(&mut self, context: &mut Context, delta_ms: i64) {
+        tracing::warn!(delta_ms, "the settlement nodes' clocks have stepped");
+        self.shift_wall_deadlines(delta_ms);
+        context.log.append_change(LogRecord::ClockStepped { delta_ms });
+        context.log.request_sync();
     }
 
-    /// Returns the Unix time at which the latest header has arrived.
-    pub fn get_header_arrival_time_ms(&self) -> u64 {
-        self.wall_clock.estimate_time_ms(self.wall_clock.sample.1)
+    /// Applies a [`LogRecord::ClockStepped`].
+    pub fn shift_wall_deadlines(&mut self, delta_ms: i64) {
+        for order in self.orders.values_mut().filter(|order| order.stored.failure.is_none()) {
+            let deadline_ms = &mut order.stored.lifetime.wall_deadline_ms;
+            *deadline_ms = deadline_ms.saturating_add_signed(delta_ms);
+        }
     }
 
     /// Applies a [`LogRecord::DeadlineSet`].
@@ -219,188 +218,5 @@ impl Orders {
             lifetime.wall_deadline_ms = 0;
         }
         lifetime.lease_end_ms = lease_end_ms;
-    }
-}
-
-/// Returns the host's Unix time in milliseconds, given the core's current `now_ms`.
-type HostClock = fn(u64) -> u64;
-
-/// A lower bound on Unix time, from the certified headers, or from the settlement nodes' clocks after a start in a halt.
-///
-/// An old header does not set it back at once, since the gateway may have reconnected in a halt.
-#[derive(Default)]
-pub(super) struct WallClock {
-    /// The latest header, and the local time of its arrival.
-    sample: (Header, u64),
-    /// If the latest header was old at its arrival: the number of old headers directly before it, and the Unix time and the local
-    /// time then. Such an arrival shows no time, since the block may be from before the end of a halt.
-    halted_start: Option<(u64, u64, u64)>,
-    /// By how much each recent interval between two blocks exceeded its step of ledger time.
-    excess_intervals_ms: [u64; BLOCK_INTERVAL_COUNT],
-    host_clock: Option<HostClock>,
-}
-
-impl WallClock {
-    /// Returns whether `header` may only be the block of a record in a backlog, so that its arrival shows no time.
-    pub fn is_outdated(&self, now_ms: u64, header: &Header, audited_height: u64) -> bool {
-        audited_height <= self.sample.0.height
-            && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS < self.estimate_time_ms(now_ms)
-            && self.sample.0.height > 0
-    }
-
-    /// Takes `committee_time_ms` as the present if `header`, the first of this process, is older.
-    pub fn record_start(&mut self, now_ms: u64, header: &Header, committee_time_ms: u64) {
-        self.halted_start = (header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS < committee_time_ms)
-            .then_some((0, committee_time_ms, now_ms));
-    }
-
-    pub fn record_header(&mut self, now_ms: u64, header: &Header) {
-        let previous = self.sample.0;
-        if header.wall_time_ms != previous.wall_time_ms {
-            let time_ms = self.estimate_time_ms(now_ms);
-            let excess_ms = (header.wall_time_ms.saturating_sub(previous.wall_time_ms))
-                .saturating_sub(header.ledger_time_ms.saturating_sub(previous.ledger_time_ms));
-            self.excess_intervals_ms.rotate_right(1);
-            self.excess_intervals_ms[0] = if previous.height == 0 {
-                0
-            } else {
-                excess_ms / header.height.saturating_sub(previous.height).max(1)
-            };
-            // A timestamp falls only if the nodes' clocks have stepped back. After a gap, `check_step_back` detects that.
-            let is_old = previous.height > 0
-                && header.wall_time_ms > previous.wall_time_ms
-                && header.wall_time_ms + MAX_UNAUDITED_STEP_BACK_MS + self.compute_max_delay_ms() < time_ms;
-            let header_count = self.halted_start.map_or(0, |(header_count, ..)| header_count + 1);
-            self.halted_start = (is_old && header_count <= MAX_EARLIER_BLOCK_COUNT).then_some((
-                header_count,
-                time_ms,
-                now_ms,
-            ));
-            self.sample = (*header, now_ms);
-        }
-    }
-
-    pub fn is_header_old(&self) -> bool {
-        self.halted_start.is_some()
-    }
-
-    /// Takes an old header as recent after all if the settlement nodes' clocks, at `committee_time_ms`, have stepped back to it.
-    pub fn check_step_back(&mut self, now_ms: u64, committee_time_ms: u64) {
-        let (header, arrival_ms) = &self.sample;
-        if committee_time_ms <= header.wall_time_ms + (now_ms - arrival_ms) + MAX_UNAUDITED_STEP_BACK_MS {
-            self.halted_start = None;
-        }
-    }
-
-    pub fn estimate_time_ms(&self, now_ms: u64) -> u64 {
-        let (wall_time_ms, local_ms) = match self.halted_start {
-            Some((_, start_ms, local_ms)) => (start_ms, local_ms),
-            None => (self.sample.0.wall_time_ms, self.sample.1),
-        };
-        wall_time_ms + (now_ms - local_ms)
-    }
-
-    /// Returns how far [`Self::estimate_time_ms`] lags because a slow committee certifies each header long after its timestamp.
-    ///
-    /// The host's clock counts only as far as two recent intervals between blocks explain it, so a clock that is ahead has
-    /// no effect on a committee at its normal rate, even after a halt.
-    pub fn estimate_delay_ms(&self, now_ms: u64) -> u64 {
-        let host_time_ms = self.host_clock.map_or(0, |get_unix_time_ms| get_unix_time_ms(now_ms));
-        (host_time_ms.saturating_sub(self.estimate_time_ms(now_ms))).min(self.compute_max_delay_ms())
-    }
-
-    /// Returns the age at its arrival that a slow committee explains in a header.
-    fn compute_max_delay_ms(&self) -> u64 {
-        MAX_DELAY_FACTOR * self.compute_excess_interval_ms()
-    }
-
-    /// Returns the second longest of the recent excess intervals, which a single halt does not affect.
-    pub fn compute_excess_interval_ms(&self) -> u64 {
-        let mut intervals_ms = self.excess_intervals_ms;
-        intervals_ms.sort_unstable();
-        intervals_ms[BLOCK_INTERVAL_COUNT - 2]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn follow_old_headers_only_after_a_step_back_or_a_series_of_them() {
-        let mut clock = WallClock::default();
-        let mut record_header = |now_ms, wall_time_ms| {
-            let height = clock.sample.0.height + 100;
-            let header = Header { height, wall_time_ms, ledger_time_ms: wall_time_ms, ..Header::default() };
-            clock.record_header(now_ms, &header);
-            clock.estimate_time_ms(now_ms)
-        };
-        assert_eq!(record_header(0, 1_000_000), 1_000_000);
-
-        for index in 0..=MAX_EARLIER_BLOCK_COUNT {
-            assert_eq!(record_header(60_000 + index, 1_010_000 + index), 1_060_000 + index);
-        }
-        assert_eq!(record_header(60_500, 1_010_500), 1_010_500);
-        assert_eq!(record_header(90_000, 1_011_000), 1_040_000);
-        assert_eq!(record_header(90_500, 1_000_000), 1_000_000);
-    }
-
-    #[test]
-    fn take_no_old_header_as_the_present_although_a_slow_host_clock_matches_it() {
-        let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 980_000), ..WallClock::default() };
-        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
-
-        clock.record_header(21_000, &Header { height: 2, wall_time_ms: 1_001_000, ..Header::default() });
-
-        assert_eq!(clock.estimate_time_ms(21_000), 1_021_000);
-    }
-
-    #[test]
-    fn follow_a_step_back_during_a_halt_once_the_nodes_have_stated_their_clocks() {
-        let mut clock = WallClock::default();
-        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
-        clock.record_header(22_000, &Header { height: 2, wall_time_ms: 1_002_000, ..Header::default() });
-
-        for (committee_time_ms, expected_time_ms) in [(1_022_100, 1_022_100), (1_002_300, 1_002_100)] {
-            clock.check_step_back(22_100, committee_time_ms);
-
-            assert_eq!(clock.estimate_time_ms(22_100), expected_time_ms);
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "the old header counts as the present")]
-    fn take_no_old_header_as_the_present_after_a_forward_step_during_a_disconnection() {
-        let mut clock = WallClock::default();
-        clock.record_header(0, &Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() });
-
-        // All clocks step forward by 30 s, the ledger halts 1 s later, and its last header arrives after 20 s more.
-        clock.record_header(21_000, &Header { height: 2, wall_time_ms: 1_031_000, ..Header::default() });
-        clock.check_step_back(21_000, 1_051_000);
-
-        assert_eq!(clock.estimate_time_ms(21_000), 1_051_000, "the old header counts as the present");
-    }
-
-    #[test]
-    fn count_the_host_clock_only_as_far_as_slow_blocks_explain_it() {
-        for (intervals_ms, expected_delay_ms) in [
-            (&[500, 500, 500, 500][..], 0),
-            (&[60_000], 0),
-            (&[500, 500, 500, 60_000], 0),
-            (&[1_100, 1_100, 1_100, 1_100], 800),
-            (&[500, 500, 3_500, 3_500], 7_000),
-            (&[3_500, 3_500, 500, 500, 500], 0),
-        ] {
-            let mut clock = WallClock { host_clock: Some(|now_ms| now_ms + 7_000), ..WallClock::default() };
-            let mut header = Header { height: 1, wall_time_ms: 1_000_000, ..Header::default() };
-            clock.record_header(header.wall_time_ms, &header);
-            for &interval_ms in intervals_ms {
-                header.height += 1;
-                header.wall_time_ms += interval_ms;
-                header.ledger_time_ms += u64::min(interval_ms, 1_000);
-                clock.record_header(header.wall_time_ms, &header);
-            }
-            assert_eq!(clock.estimate_delay_ms(header.wall_time_ms), expected_delay_ms, "{intervals_ms:?}");
-        }
     }
 }

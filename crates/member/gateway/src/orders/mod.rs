@@ -5,6 +5,7 @@
 
 mod admission;
 mod attempt;
+mod block_rate;
 mod calls;
 mod ending;
 mod funding;
@@ -23,12 +24,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use admission::Admission;
 use attempt::Attempt;
+use block_rate::BlockRate;
 pub(crate) use calls::{compare_with_trade, get_closed_order, list_order_ids};
 use foldhash::HashMap;
 use funding::compute_needs;
+use lifetime::AttemptBounds;
 pub(crate) use lifetime::Lifetime;
 pub use lifetime::get_max_lease_duration_ms;
-use lifetime::{AttemptBounds, WallClock};
 pub(crate) use recovery::AttemptInputs;
 use recovery::RestoredInputs;
 use retry::RetryHistory;
@@ -165,7 +167,7 @@ pub(crate) struct Orders {
     next_renewal_ms: u64,
     admission: Admission,
     dealer_refusals: RefusalHistory<PublicKey>,
-    wall_clock: WallClock,
+    block_rate: BlockRate,
     /// The Unix time at which this process last applied a correction of each bond's coupon rate or maturity date.
     correction_times_ms: BTreeMap<InstrumentId, u64>,
 }
@@ -264,32 +266,15 @@ impl Orders {
         if self.orders.len() == self.failed_orders.len() {
             self.admission.record_idle(now_ms);
         }
-        if !self.wall_clock.is_outdated(
-            now_ms,
-            header,
-            context.complete.map_or(0, |complete| complete.height),
-        ) {
-            let was_header_old = self.wall_clock.is_header_old();
-            self.wall_clock.record_header(now_ms, header);
-            if self.wall_clock.is_header_old() && !was_header_old {
-                // Each node states its clock in its next list.
-                context.replicas.client.invalidate_versions();
-            }
-        }
-        // An earlier sample may precede a forward step of the clocks.
-        if self.wall_clock.is_header_old() && context.replicas.client.has_recent_clock_samples() {
-            self.wall_clock.check_step_back(now_ms, context.estimate_committee_time_ms());
-        }
-        self.admission.excess_interval_ms = self.wall_clock.compute_excess_interval_ms();
+        self.record_latest_header(context);
+        self.admission.excess_interval_ms = self.block_rate.compute_excess_interval_ms();
         if self.start_height.is_none() {
             self.start_height = Some(header.height);
-            self.wall_clock.record_start(now_ms, header, context.estimate_committee_time_ms());
             // The leases are renewed at once, since the gateway may stop again before the next block.
             for order in self.orders.values_mut().filter(|order| {
                 matches!(order.phase, Phase::Restored) && order.stored.lifetime.get_deadline_ms().is_some()
             }) {
-                order.bounds =
-                    order.stored.lifetime.resume(now_ms, header, self.wall_clock.estimate_time_ms(now_ms));
+                order.bounds = order.stored.lifetime.resume(context, header);
             }
         } else if !self.has_resumed && Some(header.height) > self.start_height {
             self.resume_orders(context, header);
@@ -334,7 +319,7 @@ impl Orders {
         if corrected_bonds.is_empty() || context.complete.is_none() {
             return;
         }
-        let unix_ms = self.estimate_receipt_time_ms(context);
+        let unix_ms = context.get_receipt_time_ms();
         self.correction_times_ms.extend(corrected_bonds.iter().map(|id| (id.clone(), unix_ms)));
         for nullifier in self.list_nullifiers(|order| self.precedes_correction(context, &order.stored.order))
         {
@@ -342,15 +327,17 @@ impl Orders {
         }
     }
 
-    fn estimate_receipt_time_ms(&self, context: &Context) -> u64 {
-        self.wall_clock.estimate_time_ms(context.now_ms).max(context.get_unix_time_ms())
+    fn record_latest_header(&mut self, context: &Context) {
+        if let Some(header) = context.ledger.get_header() {
+            self.block_rate.record_header(context.now_ms, context.get_wall_time_ms(), header);
+        }
     }
 
     /// Returns whether a front end has received `order` before a correction of one of its bonds. A FIX order can state the
     /// corrected terms, and `NewOrder` does not keep them. A correction time in the future is from before a clock step.
     fn precedes_correction(&self, context: &Context, order: &NewOrder) -> bool {
         let Some(received_ms) = order.received_unix_ms else { return false };
-        let (market, unix_ms) = (&context.market, self.estimate_receipt_time_ms(context));
+        let (market, unix_ms) = (&context.market, context.get_receipt_time_ms());
         order.lines.iter().map(|line| &line.instrument).any(|id| {
             let mut listings = market.history.superseded_terms.get(id).into_iter().flatten();
             // Ledger time never runs faster than Unix time, so this is no earlier than the correction.
@@ -541,11 +528,10 @@ impl Orders {
 
     fn resume_orders(&mut self, context: &Context, header: &Header) {
         self.has_resumed = true;
-        let wall_time_ms = self.wall_clock.estimate_time_ms(context.now_ms);
         let mut nullifiers = self.list_nullifiers(|order| matches!(order.phase, Phase::Restored));
         nullifiers.sort_by_cached_key(|nullifier| self.orders[nullifier].stored.lifetime.wall_deadline_ms);
         for nullifier in nullifiers {
-            let bounds = self.orders[&nullifier].stored.lifetime.resume(context.now_ms, header, wall_time_ms);
+            let bounds = self.orders[&nullifier].stored.lifetime.resume(context, header);
             self.queue_order(nullifier, bounds);
             self.admission.require_credits(context.now_ms);
         }

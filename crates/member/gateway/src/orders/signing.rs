@@ -38,7 +38,8 @@ pub(super) struct UnsignedAttempt {
     fingerprint: Fingerprint,
     keys: Arc<AccountKeys>,
     draft: OrderDraft,
-    date_bound: Option<DateBound>,
+    date_bound: DateBound,
+    has_collar: bool,
     expiry_reduction_ms: u32,
 }
 
@@ -85,31 +86,23 @@ impl Orders {
                 expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);
         }
         let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
-        let (market, configuration) = (&context.market, &context.configuration);
-        let is_bound_required = market.requires_date_bound(configuration, instruments.clone());
-        let date_bound = is_bound_required.then(|| context.find_date_bound()).flatten();
-        // The bound below ends `delay_ms` before the order does, and a slow committee needs about half of that for its next
-        // block. A later attempt would only hold a credit that another order can use.
-        let delay_ms = self.wall_clock.estimate_delay_ms(context.now_ms);
-        let is_too_late = configuration.get_rules().allows_date_bounds()
-            && open.bounds.stop_ms < context.now_ms + market.quote_timeout_ms + delay_ms * 3 / 2;
-        if is_too_late
-            || (is_bound_required && date_bound.is_none())
-            || market.may_outlast_adoption(configuration, context.ledger.get_header(), instruments, expiry_ms)
-        {
+        let widest_bound = if context.market.requires_date_bound(instruments) {
+            context.find_date_bound()
+        } else {
+            Some(DateBound { max_change_count: u32::MAX, max_wall_time_ms: u64::MAX })
+        };
+        // A later attempt would get its receipt from a slow committee after the order's end, and hold a credit until then.
+        let delay_ms = self.block_rate.estimate_delay_ms();
+        let remaining_ms = open.bounds.stop_ms - context.now_ms;
+        let Some(mut date_bound) =
+            widest_bound.filter(|_| remaining_ms >= context.market.quote_timeout_ms + delay_ms)
+        else {
             return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
-        }
+        };
         // A halt stops ledger time, and must not prolong the attempt.
-        let date_bound = configuration.get_rules().allows_date_bounds().then(|| {
-            // The order's own end omits the delay, so that it never depends on the host's clock.
-            let duration_ms = (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS + delay_ms)
-                .min(open.bounds.stop_ms - context.now_ms);
-            let max_wall_time_ms = self.wall_clock.estimate_time_ms(context.now_ms) + duration_ms;
-            date_bound.map_or(DateBound { max_change_count: u32::MAX, max_wall_time_ms }, |bound| DateBound {
-                max_wall_time_ms: bound.max_wall_time_ms.min(max_wall_time_ms),
-                ..bound
-            })
-        });
+        let duration_ms = (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS).min(remaining_ms);
+        date_bound.max_wall_time_ms =
+            date_bound.max_wall_time_ms.min(context.get_wall_time_ms() + duration_ms);
         let (client, path_count) = (open.stored.client, open.stored.order.path_count);
         // The member's venue list may have changed while the order waited for notes.
         if check_path_count(context, open.account, path_count).is_err() {
@@ -166,6 +159,7 @@ impl Orders {
             keys: account.keys.clone(),
             draft,
             date_bound,
+            has_collar: order.lines.iter().any(|line| line.limit_price.is_none()),
             expiry_reduction_ms: (ledger_time_ms + context.get_attempt_lifetime_ms() - expiry_ms) as u32,
         });
         let phase = Phase::Signing(Box::new(Signing {
@@ -187,7 +181,6 @@ impl Orders {
     /// Must follow [`Self::start_attempt`] before the market changes, since the attempts were checked against it.
     pub fn spawn_signing_jobs(&mut self, context: &mut Context) {
         let (network_id, market) = (*context.configuration.get_network_id(), context.market.clone());
-        let is_salted = context.configuration.get_rules().allows_salted_inputs();
         context.spawn_jobs(&mut self.unsigned_attempts, ATTEMPTS_PER_JOB, move |attempts, rng| {
             let keys: Vec<_> = attempts.iter().map(|attempt| attempt.keys.clone()).collect();
             let (ids, orders): (Vec<_>, _) = (attempts.into_iter().zip(&keys))
@@ -197,21 +190,21 @@ impl Orders {
                         fingerprint,
                         draft,
                         date_bound,
+                        has_collar,
                         expiry_reduction_ms,
                         ..
                     } = attempt;
                     let memo_salt =
                         seal_fingerprint(&keys.viewing_key, &nullifier, rng.random(), fingerprint);
-                    let input_binding =
-                        if is_salted { InputBinding::Salted(rng.random()) } else { InputBinding::Direct };
                     (
                         (nullifier, draft.attempt),
                         UnsignedOrder {
                             keys,
                             draft,
                             memo_salt,
-                            input_binding,
-                            date_bound,
+                            input_binding: InputBinding::Salted(rng.random()),
+                            date_bound: Some(date_bound),
+                            has_collar,
                             expiry_reduction_ms,
                         },
                     )

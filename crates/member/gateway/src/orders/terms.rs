@@ -61,6 +61,11 @@ pub fn validate_order(
     order: &NewOrder,
 ) -> Result<Vec<u64>, ApiError> {
     check_id("order_id", &order.order_id)?;
+    if !configuration.get_rules().allows_date_bounds() {
+        let message = "the network is under ledger rules 1, and takes no order until its operators submit \
+                       `vireo change propose adopt-rules`";
+        return Err(ApiError::new(ErrorCode::Refused, message));
+    }
     let client = (market.get_member(client).filter(|member| !member.is_suspended))
         .ok_or_else(|| ApiError::new(ErrorCode::Refused, "the member is suspended"))?;
     if let Some(date) = order.settlement_date.filter(|date| *date != market.settlement_date) {
@@ -98,19 +103,14 @@ pub fn validate_order(
         count => check_count("dealers", count, 1, MAX_QUOTES_PER_ORDER).map_err(create_argument_error)?,
     }
     for (line, line_number) in order.lines.iter().zip(1..) {
-        validate_line(configuration, market, line, order.lines.len())
+        validate_line(market, line, order.lines.len())
             .map_err(|message| create_argument_error(format!("line {line_number}: {message}")))?;
     }
     validate_currency_values(market, order)?;
     compute_limits(market, controls, order)
 }
 
-fn validate_line(
-    configuration: &Configuration,
-    market: &Market,
-    line: &NewOrderLine,
-    line_count: usize,
-) -> Result<(), String> {
+fn validate_line(market: &Market, line: &NewOrderLine, line_count: usize) -> Result<(), String> {
     let instrument = (market.get_instrument(&line.instrument))
         .ok_or_else(|| format!("instrument {} is not listed", line.instrument))?;
     market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
@@ -123,15 +123,7 @@ fn validate_line(
         return Err("limit_price must be positive".to_owned());
     }
     let accrued = instrument.compute_accrued(line.quantity, market.settlement_date);
-    if accrued.map_err(|error| format!("accrued interest: {error}"))? < 0
-        && !configuration.get_rules().allows_negative_accrued()
-    {
-        return Err(
-            "the bond is ex-dividend, and negative accrued interest needs `vireo change propose adopt-rules`"
-                .to_owned(),
-        );
-    }
-    Ok(())
+    accrued.map(drop).map_err(|error| format!("accrued interest: {error}"))
 }
 
 /// `order` must have valid lines.

@@ -65,8 +65,6 @@ struct NodeState {
     /// Whether the node has listed no value, or older ones than before, so that it may have lost another process's too.
     has_lost_values: bool,
     list_count: u64,
-    /// The node's Unix time in its latest list, and the local time at which that arrived.
-    clock_sample: Option<(u64, u64)>,
     /// It is 0 while `versions` may be outdated.
     next_list_ms: u64,
     due_ms: u64,
@@ -113,26 +111,11 @@ impl RegisterClient {
         self.has_read_quorum
     }
 
-    /// Returns a Unix time that the clock of a correct node has reached, or 0 until enough nodes have listed their versions.
-    pub(super) fn estimate_unix_time_ms(&self, now_ms: u64) -> u64 {
-        let mut times_ms = self.nodes.each_ref().map(|node| {
-            node.clock_sample
-                .map_or(0, |(unix_time_ms, local_ms)| unix_time_ms.saturating_add(now_ms - local_ms))
-        });
-        times_ms.sort_unstable();
-        times_ms[SETTLEMENT_NODE_COUNT - 1 - SETTLEMENT_FAULT_BOUND]
-    }
-
     /// Sends no node a value before it has listed its versions again, and has returned the newer ones.
     pub fn invalidate_versions(&mut self) {
         for node in &mut self.nodes {
             (node.next_list_ms, node.due_ms, node.retry_delay_ms) = (0, 0, 0);
         }
-    }
-
-    /// Returns whether a quorum has stated its clocks since [`Self::invalidate_versions`].
-    pub fn has_recent_clock_samples(&self) -> bool {
-        self.nodes.iter().filter(|node| node.next_list_ms > 0).count() >= SETTLEMENT_QUORUM
     }
 
     /// Returns whether more nodes than the fault bound have lost their values since the previous call.
@@ -203,9 +186,8 @@ impl RegisterClient {
         let nonce = self.nonce;
         let Some(node) = self.find_node(key) else { return };
         let (index, version) = match &response {
-            RegisterResponse::Versions { request_id, versions, unix_time_ms } => {
+            RegisterResponse::Versions { request_id, versions } => {
                 if *request_id == nonce.wrapping_add(node.list_count) {
-                    node.clock_sample = Some((*unix_time_ms, now_ms));
                     let listed_versions: BTreeMap<_, _> = versions.iter().copied().collect();
                     let get_version = |index| listed_versions.get(&index).copied().unwrap_or(0);
                     let known_version = node.versions.iter().flatten().max().copied().unwrap_or(0);
@@ -218,6 +200,7 @@ impl RegisterClient {
                 }
                 return;
             }
+            RegisterResponse::Time { .. } => return,
             RegisterResponse::Value(value) => (value.index, if is_authentic { value.version } else { 0 }),
             RegisterResponse::Stored { index, version } => (*node.stored_index.insert(*index), *version),
         };
@@ -251,7 +234,7 @@ impl RegisterClient {
             (node.is_waiting, node.due_ms) = (request.is_some(), node.next_list_ms);
             let Some(request) = request else { continue };
             let byte_count = match &request {
-                RegisterRequest::List { .. } => 0,
+                RegisterRequest::List { .. } | RegisterRequest::GetTime(_) => 0,
                 RegisterRequest::Get { index } => get_min_ciphertext_bytes(*index) / DOWNLINK_FACTOR,
                 RegisterRequest::Put(value) => value.ciphertext.len(),
             };

@@ -59,8 +59,6 @@ pub(crate) struct ControlReplicas {
     pub(super) unreplicated_settings: BTreeMap<(PublicKey, Setting), u64>,
     /// The local time of this process's latest change of each setting.
     change_times_ms: BTreeMap<(PublicKey, Setting), u64>,
-    /// Converts a local time to Unix time.
-    pub host_clock: Option<fn(u64) -> u64>,
     change_count: u64,
     /// The number of changes in the latest value.
     written_change_count: u64,
@@ -91,18 +89,6 @@ fn truncate_controls(mut copy: ControlsCopy) -> ControlsCopy {
 }
 
 impl Context {
-    /// Returns the later of the host's time and that of the latest header.
-    pub fn get_unix_time_ms(&self) -> u64 {
-        let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
-        ledger_unix_ms.max(self.replicas.controls.host_clock.map_or(0, |clock| clock(self.now_ms)))
-    }
-
-    /// Returns a lower bound on the settlement nodes' Unix time, which runs during a halt too.
-    pub fn estimate_committee_time_ms(&self) -> u64 {
-        let ledger_unix_ms = self.ledger.get_header().map_or(0, |header| header.wall_time_ms);
-        ledger_unix_ms.max(self.replicas.client.estimate_unix_time_ms(self.now_ms))
-    }
-
     /// Logs the account's controls after a call has replaced `setting`, and starts to replicate them.
     pub fn save_controls(&mut self, account: AccountIndex, setting: Setting) {
         let (key, replicas) = (self.accounts[account].keys.get_account(), &mut self.replicas.controls);
@@ -157,7 +143,7 @@ impl Context {
         }
         if replicated_count.is_some_and(|count| count < replicas.change_count) {
             let copy = truncate_controls(ControlsCopy {
-                written_unix_ms: self.get_unix_time_ms().max(self.estimate_committee_time_ms()),
+                written_unix_ms: self.get_receipt_time_ms(),
                 controls: self.accounts.list_controls(),
                 kill_switch_end_times_ms: self.log.kill_switch_end_times_ms.clone(),
             });
@@ -195,7 +181,7 @@ impl Context {
 
     /// Treats each change that may have been confirmed before `written_unix_ms` like one from the log.
     fn mark_unordered_changes(&mut self, written_unix_ms: u64) {
-        let min_unix_ms = self.estimate_committee_time_ms();
+        let min_unix_ms = self.get_wall_time_ms();
         let ControlReplicas { unreplicated_settings, change_times_ms, .. } = &mut self.replicas.controls;
         for (key, number) in unreplicated_settings.iter_mut().filter(|(_, number)| **number > 0) {
             let age_ms = self.now_ms - change_times_ms[key];

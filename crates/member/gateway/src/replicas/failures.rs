@@ -203,7 +203,8 @@ impl Context {
         if replicas.exclusive_until_ms.take_if(|until_ms| *until_ms <= self.now_ms).is_some() {
             client.invalidate_versions();
         }
-        if !client.check_read_quorum() {
+        // No ledger event is applied before the first write, so the gateway has a wall time once it has caught up.
+        if !client.check_read_quorum() || self.clock.get_time_ms(self.now_ms).is_none() {
             replicas.next_write_ms = (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS);
             return;
         }
@@ -344,7 +345,7 @@ impl Context {
     /// It also answers in a halt without a quorum, while clients' estimates of ledger time run ahead and it cannot write.
     fn compute_max_unlogged_expiry_ms(&self, page: &Page) -> u64 {
         let ledger_time_ms = self.ledger.get_header().map_or(0, |header| header.ledger_time_ms);
-        let halted_ms = self.estimate_committee_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
+        let halted_ms = self.get_wall_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
         let lead_ms = halted_ms.min(EXPIRY_TOLERANCE_MS);
         page.max_expiry_ms.max(ledger_time_ms + lead_ms + self.get_attempt_lifetime_ms())
     }

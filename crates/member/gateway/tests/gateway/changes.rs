@@ -481,7 +481,7 @@ fn submit_order_after_missed_publication(venue_count: VenueId) -> OrderState {
     fixture.simulation.set_message_filter(|_, _| true);
     fixture.run_for(2_000);
 
-    fixture.list_order_statuses("a").last().unwrap().state.clone()
+    fixture.wait_for_state("a", |status| status.state != OrderState::Open)
 }
 
 #[test]
@@ -491,7 +491,6 @@ fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
 }
 
 #[test]
-#[should_panic(expected = "the order has traded outside the published collar")]
 fn sign_no_outdated_collar_after_a_start_beside_a_venue_that_missed_the_publication() {
     let state = submit_order_after_missed_publication(1);
     assert!(!matches!(state, OrderState::Traded(_)), "the order has traded outside the published collar");

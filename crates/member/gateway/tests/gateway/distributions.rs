@@ -515,18 +515,7 @@ fn record_no_coupon_until_every_bond_trade_under_rules_1_has_expired() {
         let rules = Rules { version: 2, ..spec.get_rules() };
         let mut fixture = Fixture::from_genesis(1, spec, false);
         fixture.run_for(1_000);
-        let header = fixture.committee.inspect_ledger(|ledger| *ledger.get_header());
-        let (network, bond) = (&fixture.network, fixture.get_bond().clone());
-        let max_expiry_ms = header.ledger_time_ms + network.market.quote_timeout_ms + ROLL_OVERLAP_MS;
-        let is_refused = |expiry_ms| {
-            network.market.may_outlast_adoption(
-                &network.configuration,
-                Some(&header),
-                [&bond.id].into_iter(),
-                expiry_ms,
-            )
-        };
-        assert_eq!([max_expiry_ms, max_expiry_ms + 1].map(is_refused), [false, true]);
+        let bond = fixture.get_bond().clone();
 
         commit_change(&mut fixture, ChangeAction::AdoptRules(rules), &[]);
         fixture.run_for(delay_ms);

@@ -291,10 +291,10 @@ fn reconnect_in_halt(running_ms: u64, clock_step_ms: u64) -> Fixture {
     fixture.run_for(2_000);
     fixture.simulation.set_message_filter(move |_, envelope| {
         if envelope.peer == get_gateway(CLIENT)
-            && let Ok(RegisterResponse::Versions { request_id, versions, unix_time_ms }) = envelope.decode()
+            && let Ok(RegisterResponse::Time { probe, unix_time_ms }) = envelope.decode()
         {
             let unix_time_ms = unix_time_ms.saturating_sub(clock_step_ms);
-            let response = RegisterResponse::Versions { request_id, versions, unix_time_ms };
+            let response = RegisterResponse::Time { probe, unix_time_ms };
             *envelope = Envelope::new(envelope.peer, &response);
         }
         envelope.peer != get_gateway(CLIENT) || envelope.channel != Channel::LedgerResponse
@@ -411,18 +411,17 @@ fn trade_a_held_order_if_a_kill_switch_that_is_off_is_turned_off_on_an_empty_dis
 }
 
 #[test]
-#[should_panic(expected = "ended as Failed { failure: Expired")]
 fn follow_a_step_back_of_all_clocks_after_a_start_in_a_halt() {
     let mut fixture = Fixture::new_funded(1);
     fixture.committee.set_halted(true);
     fixture.run_for(5_000);
     // Until the step, the nodes state clocks that are 20 s ahead.
     fixture.simulation.set_message_filter(|_, envelope| {
-        if let Ok(RegisterResponse::Versions { request_id, versions, unix_time_ms }) = envelope.decode()
+        if let Ok(RegisterResponse::Time { probe, unix_time_ms }) = envelope.decode()
             && envelope.peer == get_gateway(CLIENT)
         {
             let unix_time_ms = unix_time_ms + 20_000;
-            let response = RegisterResponse::Versions { request_id, versions, unix_time_ms };
+            let response = RegisterResponse::Time { probe, unix_time_ms };
             *envelope = Envelope::new(envelope.peer, &response);
         }
         true

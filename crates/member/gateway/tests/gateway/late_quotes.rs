@@ -6,14 +6,14 @@ use std::{
     rc::Rc,
 };
 
-use vireo_crypto::{ProofScheme, PublicKey};
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
 use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{
-    Event, GenesisSpec, Mode, Nullifier, Parameters, Refusal, compute_order_nullifier,
+    Event, Mode, Nullifier, Refusal, compute_order_nullifier,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::{BOND_ID, FX_ID, create_genesis_spec, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, derive_test_keys};
 use vireo_runtime::Core;
 
 use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
@@ -381,23 +381,6 @@ fn decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger() {
 
     let Ok(Reply::Prices(report)) = reply else { panic!("expected prices") };
     assert!(matches!(report.answers[1].1, PriceAnswer::Quoted { .. }), "the dealer has given no price");
-}
-
-#[test]
-fn show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1() {
-    let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
-    let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
-    let mut fixture = Fixture::from_genesis(9, spec, false).fund_members();
-    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "EUR", &[MILLION]));
-    disconnect_best_dealer(&mut fixture, 15_000);
-    fixture.prices = [(DEALERS[0], "1.11"), (DEALERS[1], "1.1")].into();
-    let mut order = create_order("a", MILLION / 10, Mode::Proven);
-    order.lines[0].instrument = FX_ID.parse().unwrap();
-
-    fixture.submit_order(&order).unwrap();
-    fixture.run_for(1_000);
-
-    assert_eq!((list_asked_dealers(&fixture), fixture.count_trades()), (vec![DEALERS[0]], 1));
 }
 
 fn list_asked_dealers(fixture: &Fixture) -> Vec<&str> {

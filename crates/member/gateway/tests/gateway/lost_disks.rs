@@ -377,11 +377,10 @@ fn keep_a_standbys_controls_from_a_halt_although_five_nodes_clocks_are_ahead() {
     let expected = set_controls(&mut fixture, true);
     let lying_nodes = fixture.network.configuration.settlement_nodes[..5].to_vec();
     fixture.simulation.set_message_filter(move |sender, envelope| {
-        if let Ok(vireo_runtime::RegisterResponse::Versions { request_id, versions, .. }) = envelope.decode()
+        if let Ok(vireo_runtime::RegisterResponse::Time { probe, .. }) = envelope.decode()
             && lying_nodes.contains(sender)
         {
-            let response =
-                vireo_runtime::RegisterResponse::Versions { request_id, versions, unix_time_ms: u64::MAX };
+            let response = vireo_runtime::RegisterResponse::Time { probe, unix_time_ms: u64::MAX };
             *envelope = vireo_protocol::wire::Envelope::new(envelope.peer, &response);
         }
         true

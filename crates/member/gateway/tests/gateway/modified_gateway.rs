@@ -58,6 +58,7 @@ impl Fixture {
                     let (body, mut funding) = (quote.authorization.body, Funding::default());
                     funding.add_notes(&body.inputs, quote.terms.funding[0]);
                     let draft = QuoteDraft {
+                        max_wall_time_ms: None,
                         order_digest,
                         prices: quote.terms.prices,
                         funding,

@@ -388,12 +388,6 @@ fn trade_no_attempt_after_a_long_halt_although_no_gateway_has_revoked_it() {
 }
 
 #[test]
-#[should_panic(expected = "the attempt has outlived its order")]
-fn trade_no_attempt_after_a_long_halt_under_rules_1() {
-    check_no_trade_after_a_long_halt(1);
-}
-
-#[test]
 fn repeat_a_defence_that_no_settlement_node_received_during_a_long_halt() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
     let claim = create_claim(&mut fixture);

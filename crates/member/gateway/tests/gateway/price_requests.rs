@@ -134,7 +134,6 @@ fn release_the_dealer_when_its_price_expires_during_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "the quote has traded after its lifetime")]
 fn trade_no_signed_quote_whose_lifetime_ends_during_a_halt() {
     let mut fixture = Fixture::new_funded(3);
     for dealer in DEALERS {

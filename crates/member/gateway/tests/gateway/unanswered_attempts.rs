@@ -2,15 +2,13 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use vireo_crypto::ProofScheme;
 use vireo_gateway::api::*;
 use vireo_market::messages::{OrderRefusal, ToMember, ToVenue, get_coordinator_index};
 use vireo_protocol::{
-    Event, GenesisSpec, Mode, Parameters, VenueId,
+    Event, Mode, VenueId,
     rpc::{LedgerRequest, LedgerResponse, SubmitStatus},
     wire::Envelope,
 };
-use vireo_prover::testing::create_genesis_spec;
 
 use crate::{deadlines::create_long_order, faults::write_checkpoint, fixture::*, venue_lists::set_venues};
 
@@ -268,26 +266,6 @@ fn revoke_an_attempt_whose_split_executes_after_its_cancellation() {
 
         assert_eq!(order_ids.map(|order_id| fixture.wait_for_failure(order_id)), [Failure::Cancelled; 3]);
     }
-}
-
-#[test]
-fn repeat_a_revocation_that_no_settlement_node_received_during_a_long_halt() {
-    let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Parameters::default() };
-    let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
-    let mut fixture = Fixture::from_genesis(7, spec, true).fund_members();
-    fixture.run_for(1_000);
-    fixture.committee.set_halted(true);
-    withhold_submissions(&mut fixture);
-    fixture.submit_order(&create_long_order("a")).unwrap();
-    fixture.run_for(1_000);
-
-    fixture.cancel_order("a").unwrap();
-    fixture.run_for(25_000);
-    fixture.simulation.set_message_filter(|_, _| true);
-    fixture.run_for(5_000);
-    fixture.committee.set_halted(false);
-
-    assert_eq!((fixture.wait_for_failure("a"), fixture.count_trades()), (Failure::Cancelled, 0));
 }
 
 #[test]

@@ -1,0 +1,142 @@
+//! The gateway's wall clock: the settlement nodes' Unix time, which also runs during a halt. See `journal/gateway-clock.md`.
+//!
+//! The clock is an offset from the monotonic time. Each node's answer to a probe bounds that node's offset from both sides, so
+//! a delayed answer only gives wider bounds. The clock moves only as far as the sixth latest of those bounds require.
+
+use vireo_crypto::PublicKey;
+use vireo_protocol::{
+    Configuration,
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    wire::Outbox,
+};
+use vireo_runtime::{RegisterRequest, TimeProbe};
+
+use crate::context::Context;
+
+const PROBE_INTERVAL_MS: u64 = 1_000;
+/// Applies to the nodes that have not answered, until a quorum has.
+const FIRST_PROBE_INTERVAL_MS: u64 = 100;
+/// An older sample may be from before a step.
+const MAX_SAMPLE_AGE_MS: u64 = 5_000;
+/// A correction of up to this size is drift, or the skew between correct nodes.
+pub(crate) const MAX_DRIFT_MS: u64 = 1_000;
+
+/// Bounds on a Unix time minus the monotonic time.
+#[derive(Clone, Copy)]
+struct Offset {
+    min_ms: i64,
+    max_ms: i64,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    offset: Offset,
+    sent_ms: u64,
+    received_ms: u64,
+}
+
+pub(crate) struct WallClock {
+    /// Returns the host's Unix time, given the current monotonic time.
+    pub host_clock: Option<fn(u64) -> u64>,
+    /// Tells this process's probes from those of an earlier one, whose monotonic time had another origin.
+    nonce: u64,
+    samples: [Option<Sample>; SETTLEMENT_NODE_COUNT],
+    /// `None` until a quorum has answered.
+    offset: Option<Offset>,
+    next_probe_ms: u64,
+}
+
+fn subtract_times(unix_time_ms: u64, monotonic_ms: u64) -> i64 {
+    unix_time_ms.checked_signed_diff(monotonic_ms).unwrap_or(i64::MAX)
+}
+
+/// Returns a value that at least one correct node has reached, and that at least one has not passed.
+fn select_sixth_latest(mut offsets_ms: [i64; SETTLEMENT_NODE_COUNT]) -> i64 {
+    offsets_ms.sort_unstable();
+    offsets_ms[SETTLEMENT_NODE_COUNT - 1 - SETTLEMENT_FAULT_BOUND]
+}
+
+impl WallClock {
+    pub fn new(nonce: u64) -> Self {
+        Self { host_clock: None, nonce, samples: Default::default(), offset: None, next_probe_ms: 0 }
+    }
+
+    /// Returns the Unix time at the monotonic time `now_ms`. It is never `None` once the gateway has caught up.
+    pub fn get_time_ms(&self, now_ms: u64) -> Option<u64> {
+        self.offset.map(|offset| now_ms.saturating_add_signed(offset.min_ms))
+    }
+
+    pub fn get_next_deadline_ms(&self) -> u64 {
+        self.next_probe_ms
+    }
+
+    pub fn send_due_probes(&mut self, now_ms: u64, configuration: &Configuration, outbox: &mut Outbox) {
+        if now_ms < self.next_probe_ms {
+            return;
+        }
+        let interval_ms = if self.offset.is_some() { PROBE_INTERVAL_MS } else { FIRST_PROBE_INTERVAL_MS };
+        self.next_probe_ms = (now_ms + 1).next_multiple_of(interval_ms);
+        let nodes = (configuration.settlement_nodes.iter().zip(&self.samples))
+            .filter(|(_, sample)| sample.is_none() || now_ms % PROBE_INTERVAL_MS < interval_ms);
+        let probe = TimeProbe { nonce: self.nonce, sent_ms: now_ms };
+        outbox.broadcast(nodes.map(|(key, _)| *key), &RegisterRequest::GetTime(probe));
+    }
+
+    /// Applies the answer of node `node_index`. Returns the size of the step of the nodes' clocks that it confirms, if any.
+    fn record_sample(
+        &mut self,
+        now_ms: u64,
+        node_index: usize,
+        probe: TimeProbe,
+        unix_time_ms: u64,
+    ) -> Option<i64> {
+        let TimeProbe { nonce, sent_ms } = probe;
+        let min_sent_ms = self.samples[node_index].map_or(0, |sample| sample.sent_ms);
+        if nonce != self.nonce || !(min_sent_ms..=now_ms).contains(&sent_ms) {
+            return None;
+        }
+        let offset = Offset {
+            min_ms: subtract_times(unix_time_ms, now_ms),
+            max_ms: subtract_times(unix_time_ms, sent_ms),
+        };
+        self.samples[node_index] = Some(Sample { offset, sent_ms, received_ms: now_ms });
+        let offsets = self.samples.map(|sample| {
+            sample
+                .filter(|sample| now_ms <= sample.received_ms + MAX_SAMPLE_AGE_MS)
+                .map(|sample| sample.offset)
+        });
+        if self.offset.is_none() && offsets.iter().flatten().count() < SETTLEMENT_QUORUM {
+            return None;
+        }
+        // A node without a recent sample counts as agreeing, so a step forward takes 6 nodes, and a step back 11.
+        let previous = self.offset.unwrap_or(Offset { min_ms: i64::MIN, max_ms: i64::MAX });
+        let min_ms = select_sixth_latest(offsets.map(|offset| offset.unwrap_or(previous).min_ms));
+        let max_ms = select_sixth_latest(offsets.map(|offset| offset.unwrap_or(previous).max_ms));
+        self.offset = Some(Offset {
+            min_ms: previous.min_ms.clamp(min_ms, max_ms),
+            max_ms: previous.max_ms.clamp(min_ms, max_ms),
+        });
+        let delta_ms =
+            min_ms.saturating_sub(previous.max_ms).max(0) + max_ms.saturating_sub(previous.min_ms).min(0);
+        (delta_ms.unsigned_abs() > MAX_DRIFT_MS).then_some(delta_ms)
+    }
+}
+
+impl Context {
+    /// Returns the settlement nodes' Unix time. Until a quorum has answered, it is that of the latest header, or 0.
+    pub fn get_wall_time_ms(&self) -> u64 {
+        (self.clock.get_time_ms(self.now_ms))
+            .unwrap_or_else(|| self.ledger.get_header().map_or(0, |header| header.wall_time_ms))
+    }
+
+    /// Returns the later of the host's time and the settlement nodes', by which a front end dates its orders.
+    pub fn get_receipt_time_ms(&self) -> u64 {
+        self.get_wall_time_ms().max(self.clock.host_clock.map_or(0, |get_time_ms| get_time_ms(self.now_ms)))
+    }
+
+    /// Applies the answer of `node` to `probe`. Returns the size of the step of the nodes' clocks that it confirms, if any.
+    pub fn record_node_time(&mut self, node: &PublicKey, probe: TimeProbe, unix_time_ms: u64) -> Option<i64> {
+        let node_index = self.configuration.settlement_nodes.iter().position(|key| key == node)?;
+        self.clock.record_sample(self.now_ms, node_index, probe, unix_time_ms)
+    }
+}
