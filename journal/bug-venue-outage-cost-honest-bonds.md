@@ -16,8 +16,8 @@ challenges on silence lets that venue settle false claims. Once anyone challenge
 and both cases repeated in simulation. Both lacked the claim's parties, which the hosted party's pending trade now supplies. A request for a decision that is not in memory starts
 the client's search of its auction archive, which a defence already uses. That is at most one more pass over the archive's tail after a start, and no cost in normal running.
 
-**Open.** A dealer's gateway has no archive, so its restart drops the decisions that it has verified. Logging them was rejected, not built: it would add each claim's decision to the log and to every checkpoint.
-It would help only a client that missed its notice, although the venue sends that notice before the claim exists.
+**A dealer's gateway** has no archive, so its restart dropped the decisions that it had verified. In its log they would be repeated in every checkpoint, and in an archive they would stay for ever.
+They now go to a log of their own, `decisions/`, with one sync for each check of the watcher. Its segments of 4 MiB are deleted after their last challenge deadline.
 
 **Tests.** `spoiled_attempts/venue_outages.rs`, where `ask_the_other_party_for_the_decision_of_a_claim_from_a_checkpoint` and `serve_the_decision_of_a_clients_claim_from_the_auction_archive_after_a_restart` failed without the second fix.
-`challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has` and `serve_the_decision_of_a_dealers_claim_after_a_restart` are expected to fail.
+`challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has` is expected to fail.

@@ -134,6 +134,7 @@ impl GatewayCore {
         byte_budget: Option<u64>,
     ) -> anyhow::Result<Self> {
         self.context.auctions = AuctionRecorder::start(data_directory, byte_budget)?;
+        self.watcher.open_decision_log(data_directory)?;
         Ok(self)
     }
 

@@ -17,9 +17,9 @@ pub(super) const COUNTERPARTY_INDEX: usize = VENUE_COMMITTEE_SIZE;
 /// The verified decision behind a pending claim, without what only one party may read.
 pub(super) struct Backing {
     /// `None` for a claim that precedes this process.
-    reference: Option<TradeReference>,
-    certificate: Arc<DecisionCertificate>,
-    notice: SealedNotice,
+    pub reference: Option<TradeReference>,
+    pub certificate: Arc<DecisionCertificate>,
+    pub notice: SealedNotice,
 }
 
 impl Backing {
@@ -54,7 +54,7 @@ pub(super) fn find_counterparty_gateway(
 impl Watcher {
     /// Sends `gateway` the decisions of those of `claims` whose other party it hosts.
     ///
-    /// A decision that an earlier process verified is read from the auction archive, for the next request.
+    /// A client's decision that an earlier process verified is read from the auction archive, for the next request.
     pub fn serve_decisions(
         &mut self,
         context: &mut Context,
@@ -62,7 +62,8 @@ impl Watcher {
         claims: &[(Nullifier, Digest)],
     ) {
         for (claim, _) in claims.iter().take(MAX_CLAIMS_PER_FETCH) {
-            let Some(backing) = self.backings.get(claim) else {
+            let Some(backing) = self.backings.get(claim).or(self.decision_log.find_restored_backing(claim))
+            else {
                 self.own_claims.request_search(claim);
                 continue;
             };

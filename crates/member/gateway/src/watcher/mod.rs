@@ -7,11 +7,12 @@
 //! in every check, and its claim is challenged only when the remaining ledger time requires it.
 
 mod counterparties;
+mod decision_log;
 mod defence;
 mod missing_notices;
 mod notices;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
@@ -29,6 +30,7 @@ use vireo_runtime::Priority;
 pub(crate) use self::missing_notices::UnsyncedTrade;
 use self::{
     counterparties::{Backing, COUNTERPARTY_INDEX, find_counterparty_gateway},
+    decision_log::DecisionLog,
     defence::OwnClaims,
     notices::{EarlyNotices, verify_notices},
 };
@@ -125,6 +127,7 @@ pub(crate) struct Watcher {
     early_notices: EarlyNotices,
     /// The verified decisions of pending claims.
     backings: HashMap<Nullifier, Backing>,
+    decision_log: DecisionLog,
     pub own_claims: OwnClaims,
     pub missing_notices: missing_notices::MissingNotices,
     /// `None` while a check is in progress, or while there is no claim.
@@ -161,6 +164,11 @@ fn submit_batch(context: &mut Context, claims: Vec<Nullifier>, expiry_ms: u64) -
 }
 
 impl Watcher {
+    pub fn open_decision_log(&mut self, data_directory: &Path) -> anyhow::Result<()> {
+        self.decision_log = DecisionLog::open(data_directory)?;
+        Ok(())
+    }
+
     pub fn report_metrics(&self, report: &mut vireo_metrics::Report) {
         report.add_gauge(
             "vireo_gateway_unchecked_claims",
@@ -296,9 +304,10 @@ impl Watcher {
     }
 
     fn record_backed_claims(&mut self, context: &mut Context, verified: Vec<(Nullifier, Notice)>) {
-        let mut backed_claims = Vec::new();
+        let (mut backed_claims, mut deadline_ms) = (Vec::new(), 0);
         for (nullifier, notice) in verified {
-            if let Some(&WatchedClaim { reference, .. }) = self.claims.get(&nullifier) {
+            if let Some(&WatchedClaim { reference, ref claim, .. }) = self.claims.get(&nullifier) {
+                deadline_ms = deadline_ms.max(claim.challenge_deadline_ms);
                 backed_claims.push(nullifier);
                 self.remove_claim(&nullifier);
                 self.backings.insert(nullifier, Backing::new(reference, &notice));
@@ -308,6 +317,9 @@ impl Watcher {
             self.own_claims.add_notice(&nullifier, notice);
         }
         if !backed_claims.is_empty() {
+            let dealer_claims = backed_claims.iter().filter(|claim| !self.own_claims.contains_claim(claim));
+            let backings = dealer_claims.map(|claim| (*claim, &self.backings[claim])).collect();
+            self.decision_log.append_backings(context.estimate_ledger_time_ms(), deadline_ms, backings);
             context.log.append_change(LogRecord::ClaimsBacked(backed_claims));
             context.log.request_sync();
         }

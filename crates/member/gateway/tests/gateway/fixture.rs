@@ -241,8 +241,8 @@ impl Fixture {
                 let mut core = GatewayCore::new(node, market.clone(), file.clone())
                     .unwrap()
                     .with_host_clock(host_clock.get());
-                if let Some(directory) = archive_directory.get().filter(|_| member == CLIENT) {
-                    core = core.with_auction_archive(directory.path(), None).unwrap();
+                if let Some(directory) = archive_directory.get() {
+                    core = core.with_auction_archive(&directory.path().join(member), None).unwrap();
                 }
                 MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
                     move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
@@ -285,7 +285,7 @@ impl Fixture {
         Self::new(seed).fund_members()
     }
 
-    /// Restarts the client's gateway with an auction archive, which is in real files.
+    /// Restarts the client's gateway with an auction archive, which is in real files. The others get one at their next start.
     pub fn with_auction_archive(mut self) -> Self {
         self.archive_directory.set(tempfile::tempdir().unwrap()).unwrap();
         self.simulation.restart_node(get_gateway(CLIENT));
@@ -293,7 +293,7 @@ impl Fixture {
     }
 
     pub fn get_archive_directory(&self) -> std::path::PathBuf {
-        self.archive_directory.get().unwrap().path().join(vireo_gateway::AUCTION_DIRECTORY)
+        self.archive_directory.get().unwrap().path().join(CLIENT).join(vireo_gateway::AUCTION_DIRECTORY)
     }
 
     pub fn fund_members(mut self) -> Self {

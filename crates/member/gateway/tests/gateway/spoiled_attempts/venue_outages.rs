@@ -3,11 +3,13 @@
 use vireo_market::messages::{ToMember, ToVenue};
 use vireo_protocol::{Event, Mode, wire::Envelope};
 
-use crate::{faults::write_checkpoint, fixture::*, modified_gateway::FAULTY_CLIENT};
+use crate::{faults::write_member_checkpoint, fixture::*, modified_gateway::FAULTY_CLIENT};
 
 /// Returns a fixture with a pending claim whose notice has not reached the gateways of `members`, and no running venue.
 fn create_claim(members: &[&str]) -> Fixture {
-    let mut fixture = Fixture::with_instruction_nodes(1).with_auction_archive().fund_members();
+    let mut fixture = Fixture::with_instruction_nodes(1).with_auction_archive();
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+    let mut fixture = fixture.fund_members();
     let gateways: Vec<_> = members.iter().map(|member| get_gateway(member)).collect();
     fixture.simulation.set_message_filter(move |_, envelope| {
         !gateways.contains(&envelope.peer) || !matches!(envelope.decode(), Ok(ToMember::Matched { .. }))
@@ -43,11 +45,15 @@ fn challenge_no_claim_of_a_stopped_venue_whose_decision_neither_party_has() {
 }
 
 /// Returns the fixture of `create_claim`, after a restart of the gateway of `restarted_member`.
-fn restart_after_claim(member_without_notice: &str, restarted_member: &str, has_checkpoint: bool) -> Fixture {
+fn restart_after_claim(
+    member_without_notice: &str,
+    restarted_member: &'static str,
+    has_checkpoint: bool,
+) -> Fixture {
     let mut fixture = create_claim(&[member_without_notice]);
     fixture.run_for(1_500);
     if has_checkpoint {
-        write_checkpoint(&mut fixture);
+        write_member_checkpoint(&mut fixture, restarted_member);
     }
     fixture.simulation.restart_node(get_gateway(restarted_member));
     fixture
@@ -66,9 +72,10 @@ fn serve_the_decision_of_a_clients_claim_from_the_auction_archive_after_a_restar
 }
 
 #[test]
-#[should_panic(expected = "an honest claim is challenged")]
 fn serve_the_decision_of_a_dealers_claim_after_a_restart() {
-    check_claim_is_unchallenged(restart_after_claim(CLIENT, DEALERS[1], false));
+    for has_checkpoint in [false, true] {
+        check_claim_is_unchallenged(restart_after_claim(CLIENT, DEALERS[1], has_checkpoint));
+    }
 }
 
 #[test]
