@@ -1,12 +1,13 @@
 """The client of one member."""
 
 import json
+import os
 import ssl
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from datetime import date
-from os import PathLike
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
@@ -57,8 +58,17 @@ def _format_quote(prices: Sequence[Exact], lifetime_ms: int | None) -> dict[str,
     return {"prices": [format_exact(price) for price in prices], "lifetime_ms": lifetime_ms}
 
 
+@dataclass(frozen=True)
+class _ProcessState:
+    """What a forked child cannot inherit: it would read its parent's responses, or wait on a held lock."""
+
+    http: httpx.Client
+    height_lock: threading.Lock = field(default_factory=threading.Lock)
+    process_id: int = field(default_factory=os.getpid)
+
+
 class Client:
-    """Acts for the member that `token` names. Threads may share it.
+    """Acts for the member that `token` names. Threads may share it, and a forked child connects anew.
 
     Every request is idempotent, so the client repeats one that is refused as overloaded or gets no answer,
     for up to `retry_timeout_s`. No read predates a receipt or an event that the client has returned:
@@ -81,19 +91,10 @@ class Client:
         # httpx and websockets have different default trust stores.
         self._ssl_context = (ssl_context or ssl.create_default_context()) if has_tls else None
         self._retry_timeout_s = retry_timeout_s
-        self._height_lock = threading.Lock()
-        self._http = httpx.Client(
-            base_url=self.url,
-            headers=self._headers,
-            verify=self._ssl_context or True,
-            # Without TLS, a proxy from the environment could read the token.
-            trust_env=has_tls,
-            timeout=_HTTP_TIMEOUT,
-            limits=_HTTP_LIMITS,
-        )
+        self._process_state = self._create_process_state()
 
     @classmethod
-    def from_network(cls, directory: str | PathLike[str], member_id: str) -> Self:
+    def from_network(cls, directory: str | os.PathLike[str], member_id: str) -> Self:
         """Takes the URL and the token from the `endpoints.json` that `vireo network up` has written."""
         path = Path(directory) / "endpoints.json"
         for gateway in json.loads(path.read_bytes())["gateways"]:
@@ -108,7 +109,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        self._http.close()
+        self._get_process_state().http.close()
 
     def get_status(self) -> Status:
         return Status.model_validate(self._read("/v1/status"))
@@ -342,8 +343,25 @@ class Client:
             url, self._headers, self._ssl_context, cursor, self._retry_timeout_s, self._record_height
         )
 
+    def _create_process_state(self) -> _ProcessState:
+        http = httpx.Client(
+            base_url=self.url,
+            headers=self._headers,
+            verify=self._ssl_context or True,
+            # Without TLS, a proxy from the environment could read the token.
+            trust_env=self._ssl_context is not None,
+            timeout=_HTTP_TIMEOUT,
+            limits=_HTTP_LIMITS,
+        )
+        return _ProcessState(http)
+
+    def _get_process_state(self) -> _ProcessState:
+        if self._process_state.process_id != os.getpid():
+            self._process_state = self._create_process_state()
+        return self._process_state
+
     def _record_height(self, height: int) -> None:
-        with self._height_lock:
+        with self._get_process_state().height_lock:
             self.min_height = max(self.min_height, height)
 
     def _parse_receipt(self, value: object) -> Receipt:
@@ -388,7 +406,7 @@ class Client:
 
     def _send_once(self, method: str, path: str, body: object, parameters: dict[str, Any] | None) -> Any:
         try:
-            response = self._http.request(method, path, json=body, params=parameters)
+            response = self._get_process_state().http.request(method, path, json=body, params=parameters)
         except (
             httpx.NetworkError,
             httpx.TimeoutException,

@@ -1,5 +1,6 @@
 """A member's events, over a WebSocket that reconnects by itself."""
 
+import os
 import ssl
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -25,7 +26,8 @@ class EventStream:
     """An iterator that yields each durable event exactly once, also across restarts of the gateway.
 
     It is subscribed when the constructor returns. To resume in another process, store the `cursor` of
-    each event together with its effect. One thread may use it at a time.
+    each event together with its effect. One thread may use it at a time. In a forked child, it
+    continues from its cursor on a connection of its own.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class EventStream:
         self._retry_timeout_s = retry_timeout_s
         self._record_height = record_height
         self._resources = ExitStack()
+        self._process_id = os.getpid()
         retry_operation(self._connect, retry_timeout_s)
 
     def __enter__(self) -> Self:
@@ -57,6 +60,8 @@ class EventStream:
 
     def __next__(self) -> Event:
         """Waits for the next event. An idle stream yields a `Heartbeat` every 10 s."""
+        if self._process_id != os.getpid() and not self._is_closed:
+            retry_operation(self._connect, self._retry_timeout_s)
         while not self._is_closed:
             try:
                 return self._receive_event()
@@ -75,10 +80,17 @@ class EventStream:
 
     def close(self) -> None:
         self._is_closed = True
-        self._resources.close()
+        self._disconnect()
+
+    def _disconnect(self) -> None:
+        if self._process_id == os.getpid():
+            self._resources.close()
+        else:
+            # A closing handshake would end the parent's stream, so only this file descriptor is closed.
+            self._connection.socket.close()
 
     def _connect(self) -> None:
-        self._resources.close()
+        self._disconnect()
         self._is_closed = False
         url = self._url if self.cursor is None else f"{self._url}?{urlencode({'cursor': self.cursor})}"
         try:
@@ -89,6 +101,7 @@ class EventStream:
                 proxy=True if self._ssl_context else None,
                 max_queue=_MAX_QUEUED_EVENTS,
             )
+            self._resources, self._process_id = ExitStack(), os.getpid()
             self._connection = self._resources.enter_context(connection)
             # The first message is a heartbeat, whose cursor is where a stream without one has started.
             self._receive_event()
