@@ -63,6 +63,8 @@ async fn accept_connections(listener: TcpListener, router: Router) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    // A client that has shut down its sending side still reads the response.
+    builder.half_close(true);
     loop {
         let Ok((stream, _)) = vireo_transport::accept_socket(&listener).await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -78,5 +80,28 @@ async fn accept_connections(listener: TcpListener, router: Router) {
                 let _ = tokio::time::timeout(IDLE_TIMEOUT, connection).await;
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Write, read_to_string},
+        net::{Shutdown, TcpStream},
+    };
+
+    use super::*;
+
+    #[test]
+    fn answer_a_request_after_its_client_has_shut_down_the_sending_side() {
+        let answer_slowly = async || tokio::time::sleep(Duration::from_millis(100)).await;
+        let router = Router::new().route("/", axum::routing::get(answer_slowly));
+        let server = HttpServer::start("http", ([127, 0, 0, 1], 0).into(), router).unwrap();
+        let mut stream = TcpStream::connect(server.get_address()).unwrap();
+
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+
+        assert_eq!(read_to_string(stream).unwrap().lines().next(), Some("HTTP/1.1 200 OK"));
     }
 }

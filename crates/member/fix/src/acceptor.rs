@@ -39,6 +39,7 @@ pub enum Input {
     Received(ConnectionId, Vec<u8>),
     /// The socket has accepted this many bytes.
     Written(ConnectionId, usize),
+    /// No further input arrives. It may be repeated, and is answered by [`Action::Close`] unless that has preceded it.
     Disconnected(ConnectionId),
     Reply(u64, Result<Reply, ApiError>),
 }

@@ -192,7 +192,7 @@ impl Driver {
     }
 }
 
-/// Runs until either side closes the connection.
+/// Runs until the acceptor closes the connection, or a write fails. The answers to the last input are still sent.
 async fn transfer_bytes(
     id: ConnectionId,
     connection: Connection,
@@ -202,10 +202,12 @@ async fn transfer_bytes(
     let (mut reader, mut writer) = tokio::io::split(connection.stream);
     let read_input = async {
         let mut buffer = vec![0; READ_BUFFER_BYTES];
-        while let byte_count @ 1.. = reader.read(&mut buffer).await? {
+        // TLS reports an end of input without its closing message as an error.
+        while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
             drop(input_sender.send(Input::Received(id, buffer[..byte_count].to_vec())).await);
         }
-        Ok(())
+        drop(input_sender.send(Input::Disconnected(id)).await);
+        std::future::pending().await
     };
     let write_output = async {
         while let Some((bytes, _reservation)) = output.recv().await {

@@ -53,6 +53,8 @@ async fn serve_router(mut listener: Listener, router: axum::Router) -> anyhow::R
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Otherwise hyper copies each response into a buffer that no budget counts.
     builder.writev(true);
+    // Otherwise the end of input cancels a complete request, which may be the kill switch.
+    builder.half_close(true);
     loop {
         let (Connection { stream, slot }, address) = listener.accept_connection().await;
         let router = TowerToHyperService::new(router.clone());

@@ -4,7 +4,7 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -13,6 +13,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     sync::oneshot,
+    time::{Instant, Sleep, sleep},
 };
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -22,6 +23,9 @@ use super::ConnectionSlot;
 /// Without these two limits, the kernel grows each of a socket's buffers to several MiB.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 16 << 10;
 const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
+/// A shutdown discards input until none has arrived for this long, and for at most [`MAX_DRAIN_DURATION`].
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(30);
 
 pub struct Connection {
     /// A write must be followed by a flush.
@@ -33,6 +37,8 @@ pub struct Connection {
 pub struct Socket {
     stream: TcpStream,
     eviction: oneshot::Receiver<()>,
+    /// Present once the sending side is shut down: the timer that ends the shutdown, and its latest deadline.
+    drain: Option<(Pin<Box<Sleep>>, Instant)>,
 }
 
 impl Socket {
@@ -47,7 +53,7 @@ impl Socket {
         options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
         options.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         options.set_tcp_user_timeout(Some(write_timeout))?;
-        Ok(Self { stream, eviction })
+        Ok(Self { stream, eviction, drain: None })
     }
 
     /// Also registers the task of `context` to be woken by an eviction.
@@ -90,7 +96,26 @@ impl AsyncWrite for Socket {
         self.get_stream(context)?.poll_flush(context)
     }
 
+    /// Also discards the peer's remaining input. Closing a socket with unread input resets the connection, and a
+    /// peer that is still sending would then never read the response that says why.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.get_stream(context)?.poll_shutdown(context)
+        if self.drain.is_none() {
+            ready!(self.get_stream(context)?.poll_shutdown(context))?;
+            self.drain = Some((Box::pin(sleep(DRAIN_IDLE_TIMEOUT)), Instant::now() + MAX_DRAIN_DURATION));
+        }
+        let mut bytes = [0; 16 << 10];
+        loop {
+            let mut buffer = ReadBuf::new(&mut bytes);
+            let read = self.as_mut().poll_read(context, &mut buffer)?;
+            let (timer, max_deadline) = self.drain.as_mut().expect("the sending side is shut down");
+            if read.is_pending() {
+                return timer.as_mut().poll(context).map(Ok);
+            }
+            let now = Instant::now();
+            if buffer.filled().is_empty() || now >= *max_deadline {
+                return Poll::Ready(Ok(()));
+            }
+            timer.as_mut().reset((now + DRAIN_IDLE_TIMEOUT).min(*max_deadline));
+        }
     }
 }
