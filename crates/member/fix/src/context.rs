@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::Call;
-use vireo_market::{Market, MemberId};
+use vireo_market::{Date, Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
 
@@ -119,6 +119,10 @@ impl Context {
     /// Returns the time for the terms of orders and quotes, which is never behind the core's.
     pub fn get_market_time(&self) -> UtcTimestamp {
         UtcTimestamp(self.time.utc.0 + self.clock_lag_ms)
+    }
+
+    pub fn get_trade_date(&self) -> Date {
+        self.market.get_trade_date(self.get_market_time().0)
     }
 
     pub fn allocate_call_id(&mut self) -> u64 {

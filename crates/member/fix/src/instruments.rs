@@ -46,8 +46,8 @@ pub(crate) fn get_dealt_currency(instrument: &Instrument) -> &'static str {
 }
 
 /// Returns the PriceType (423) of the instrument's prices: a percentage, or per unit.
-pub(crate) fn get_price_type(instrument: &Instrument) -> &'static str {
-    if matches!(instrument.kind, InstrumentKind::Bond(_)) { "1" } else { "2" }
+pub(crate) fn get_price_type(instrument: &Instrument) -> u64 {
+    if matches!(instrument.kind, InstrumentKind::Bond(_)) { 1 } else { 2 }
 }
 
 /// Finds listed instruments by the names that members use.

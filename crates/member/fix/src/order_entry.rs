@@ -12,15 +12,15 @@ use vireo_protocol::{
 };
 
 use crate::{
-    codec::{FieldError, Message, MessageType, RejectReason, tag},
+    codec::{FieldError, Message, MessageType, RejectReason, UtcTimestamp, tag},
     context::Context,
     instruments::{format_date, get_dealt_currency},
     quote_id::apply_quote_id,
     session::LogonTimes,
     terms::{
-        LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
-        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
-        decode_quantity,
+        LEG_LINE_TAGS, LineTags, SAME_DAY_SETTLEMENT, SINGLE_LINE_TAGS, TermsError, check_number,
+        check_package, check_settlement, check_value, create_unsupported_error, create_value_error,
+        decode_counterparties, decode_instrument, decode_quantity,
     },
 };
 
@@ -44,7 +44,7 @@ pub(crate) fn decode_order(
     // Day, immediate or cancel, fill or kill, and good till date all hold for one auction of the whole quantity.
     check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4", "6"])?;
     // Quantities are in units.
-    check_value(message, tag::QTY_TYPE, &["0"])?;
+    check_number(message, tag::QTY_TYPE, &[0])?;
     check_value(message, tag::SETTLEMENT_MODE, &["O", "P"])?;
     let expiry = match message.find_text(tag::TIME_IN_FORCE)? {
         Some("6") => Some(message.get_timestamp(tag::EXPIRE_TIME)?),
@@ -52,18 +52,17 @@ pub(crate) fn decode_order(
     };
     let is_stale =
         is_stale(context, logon_times, message)? || expiry.is_some_and(|expiry| expiry.0 <= now_ms);
+    // A stale order cannot trade, and is only compared with its original.
+    let trade_date =
+        context.market.get_trade_date(if is_stale { get_first_time(message)?.0 } else { now_ms });
     if !is_stale {
-        check_value(
-            message,
-            tag::TRADE_DATE,
-            &[&format_date(context.market.get_trade_date(now_ms)).to_string()],
-        )?;
+        check_value(message, tag::TRADE_DATE, &[&format_date(trade_date).to_string()])?;
     }
     let mut settlement_date = None;
-    decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
+    decode_date(context, message, &SINGLE_LINE_TAGS, trade_date, &mut settlement_date)?;
     let has_limit = message.get_text(tag::ORD_TYPE)? != "1";
     let lines = if message.get_type() == Some(MessageType::NewOrderMultileg) {
-        decode_legs(context, message, &mut settlement_date)?
+        decode_legs(context, message, trade_date, &mut settlement_date)?
     } else {
         vec![decode_single_line(context, message)?]
     };
@@ -99,8 +98,8 @@ pub(crate) fn decode_order(
         received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
         currency_values,
     };
-    if !is_stale && message.find_text(tag::TRADE_DATE)?.is_some() {
-        limit_to_trade_date(&context.market, now_ms, &mut order)?;
+    if !is_stale && let Some(tag) = find_trade_date_tag(message) {
+        limit_to_trade_date(&context.market, now_ms, tag, &mut order)?;
     }
     if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
 }
@@ -114,15 +113,29 @@ fn decode_reference(message: &Message) -> Result<String, TermsError> {
     Ok(text[..text.floor_char_boundary(MAX_REFERENCE_BYTES)].to_owned())
 }
 
+/// Returns the first tag whose value holds only if the order trades today.
+fn find_trade_date_tag(message: &Message) -> Option<u32> {
+    let names_trade_date = |&&(tag, value): &&(u32, &[u8])| match tag {
+        tag::SETTL_TYPE | tag::LEG_SETTL_TYPE => value == SAME_DAY_SETTLEMENT.as_bytes(),
+        tag => tag == tag::TRADE_DATE,
+    };
+    message.list_fields().iter().find(names_trade_date).map(|(tag, _)| *tag)
+}
+
 /// Shortens the lifetime of `order` if the trade date of `now_ms` ends before it.
-fn limit_to_trade_date(market: &Market, now_ms: u64, order: &mut NewOrder) -> Result<(), TermsError> {
+fn limit_to_trade_date(
+    market: &Market,
+    now_ms: u64,
+    tag: u32,
+    order: &mut NewOrder,
+) -> Result<(), TermsError> {
     let next_date = civil::Date::from(market.get_trade_date(now_ms)).tomorrow().ok();
     let end_ms = next_date
         .and_then(|date| Date::new(date.year(), date.month(), date.day()).ok())
         .and_then(|date| market.calendar.compute_unix_ms(date, 0, 0));
     let remaining_ms = end_ms.unwrap_or(0).saturating_sub(now_ms);
     if remaining_ms < market.quote_timeout_ms + MIN_LIFETIME_MARGIN_MS {
-        return Err(create_value_error(tag::TRADE_DATE, "the date ends too soon for an auction"));
+        return Err(create_value_error(tag, "the date ends too soon for an auction"));
     }
     if remaining_ms < order.get_lifetime_ms(market) {
         order.lifetime_ms = Some(remaining_ms);
@@ -138,11 +151,11 @@ pub(crate) fn decode_price_request(
 ) -> Result<NewOrder, TermsError> {
     let id_tag =
         if message.find_text(tag::CL_ORD_ID)?.is_some() { tag::CL_ORD_ID } else { tag::QUOTE_REQ_ID };
-    check_value(message, tag::NO_RELATED_SYM, &["1"])?;
-    check_value(message, tag::QUOTE_TYPE, &["1"])?;
-    check_value(message, tag::QTY_TYPE, &["0"])?;
+    check_number(message, tag::NO_RELATED_SYM, &[1])?;
+    check_number(message, tag::QUOTE_TYPE, &[1])?;
+    check_number(message, tag::QTY_TYPE, &[0])?;
     let mut settlement_date = None;
-    decode_date(context, message, &SINGLE_LINE_TAGS, &mut settlement_date)?;
+    decode_date(context, message, &SINGLE_LINE_TAGS, context.get_trade_date(), &mut settlement_date)?;
     Ok(NewOrder {
         order_id: message.get_identifier(id_tag)?.to_owned(),
         reference: decode_reference(message)?,
@@ -157,6 +170,14 @@ pub(crate) fn decode_price_request(
     })
 }
 
+/// Returns the earliest of the message's timestamps.
+fn get_first_time(message: &Message) -> Result<UtcTimestamp, FieldError> {
+    let sending_time = message.get_timestamp(tag::SENDING_TIME)?;
+    let earlier_times =
+        [message.find_timestamp(tag::ORIG_SENDING_TIME)?, message.find_timestamp(tag::TRANSACT_TIME)?];
+    Ok(earlier_times.into_iter().flatten().fold(sending_time, Ord::min))
+}
+
 /// A copy of an order from before the acceptor's start is stale at any age. An acceptor that has lost its disk asks
 /// for such copies by itself, and the original may have had a final answer.
 fn is_stale(
@@ -164,10 +185,7 @@ fn is_stale(
     logon_times: Option<LogonTimes>,
     message: &Message,
 ) -> Result<bool, FieldError> {
-    let sending_time = message.get_timestamp(tag::SENDING_TIME)?;
-    let earlier_times =
-        [message.find_timestamp(tag::ORIG_SENDING_TIME)?, message.find_timestamp(tag::TRANSACT_TIME)?];
-    let first_time = earlier_times.into_iter().flatten().fold(sending_time, Ord::min);
+    let first_time = get_first_time(message)?;
     let is_copy = message.is_copy()?;
     // A copy may be read long after it was sent, so its age is compared with the uptime at the Logon that preceded it.
     let sent_ms = (logon_times.filter(|logon| first_time <= logon.sending_time))
@@ -184,22 +202,26 @@ fn is_stale(
         || (is_copy && message.get_max_timestamp(tag::SENDING_TIME)?.0 - first_time.0 > uptime_ms))
 }
 
-/// Sets `date` to the settlement date in `fields`, if they have one. Every date of an order must be the same.
+/// Sets `date` to the settlement date in `fields`, if they name one or ask for T+0. Every date of an order must be
+/// the same.
 ///
 /// An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.
 fn decode_date(
     context: &Context,
     fields: &Message,
     tags: &LineTags,
+    trade_date: Date,
     date: &mut Option<Date>,
 ) -> Result<(), TermsError> {
     let market = &context.market;
-    if let Some(text) = fields.find_text(tags.settlement_date)? {
+    let is_same_day = fields.find_text(tags.settlement_type)? == Some(SAME_DAY_SETTLEMENT);
+    let same_day_text = is_same_day.then(|| format_date(trade_date).to_string());
+    if let Some(text) = fields.find_text(tags.settlement_date)?.or(same_day_text.as_deref()) {
         let mut earlier_dates = market.history.rolls.iter().map(|roll| roll.previous_date);
         let earlier_date = earlier_dates.rfind(|earlier| format_date(*earlier).to_string() == text);
         date.get_or_insert(earlier_date.unwrap_or(market.settlement_date));
     }
-    check_settlement(fields, tags, date.unwrap_or(market.settlement_date))
+    check_settlement(fields, tags, date.unwrap_or(market.settlement_date), trade_date)
 }
 
 fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLine, TermsError> {
@@ -223,6 +245,7 @@ fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLi
 fn decode_legs(
     context: &Context,
     message: &Message,
+    trade_date: Date,
     settlement_date: &mut Option<Date>,
 ) -> Result<Vec<NewOrderLine>, TermsError> {
     check_value(message, tag::PRICE, &[])?;
@@ -232,7 +255,7 @@ fn decode_legs(
         return Err(create_unsupported_error("NoLegs (555) must be at least 2"));
     }
     let decode_leg = |leg| {
-        decode_date(context, leg, &LEG_LINE_TAGS, settlement_date)?;
+        decode_date(context, leg, &LEG_LINE_TAGS, trade_date, settlement_date)?;
         decode_line(decode_instrument(context, leg, &LEG_LINE_TAGS)?, leg, &LEG_LINE_TAGS)
     };
     legs.iter().map(decode_leg).collect()

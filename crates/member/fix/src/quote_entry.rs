@@ -9,8 +9,8 @@ use crate::{
     context::Context,
     instruments::{NO_SYMBOL, format_side, get_dealt_currency},
     terms::{
-        LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_package, check_settlement, check_value,
-        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
+        LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_number, check_package, check_settlement,
+        check_value, create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
         decode_quantity,
     },
 };
@@ -42,14 +42,14 @@ pub(crate) fn decode_quote(
     quote: &Message,
 ) -> Result<NewQuote, TermsError> {
     // The quote must be tradeable.
-    check_value(quote, tag::QUOTE_TYPE, &["1"])?;
+    check_number(quote, tag::QUOTE_TYPE, &[1])?;
     if decode_counterparties(quote, dealer)?.iter().any(|firm| ![dealer, &request.client].contains(&firm)) {
         return Err(create_unsupported_error(format!("tag 448 must be {dealer} or {}", request.client)));
     }
     let expiry = quote.find_timestamp(tag::VALID_UNTIL_TIME)?;
     let prices = match &request.lines[..] {
         [line] => {
-            check_value(quote, tag::NO_LEGS, &["0"])?;
+            check_number(quote, tag::NO_LEGS, &[0])?;
             check_value(quote, tag::LEG_SYMBOL, &[])?;
             vec![decode_price(context, line, request.settlement_date, quote, false)?]
         }
@@ -66,7 +66,7 @@ fn decode_package_prices(
     SINGLE_LINE_ONLY_TAGS.into_iter().try_for_each(|tag| check_value(quote, tag, &[]))?;
     check_value(quote, tag::SYMBOL, &[NO_SYMBOL])?;
     check_package(quote)?;
-    check_settlement(quote, &SINGLE_LINE_TAGS, request.settlement_date)?;
+    check_settlement(quote, &SINGLE_LINE_TAGS, request.settlement_date, context.get_trade_date())?;
     let legs = quote.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
     if legs.len() != request.lines.len() {
         return Err(create_unsupported_error(format!("NoLegs (555) must be {}", request.lines.len())));
@@ -96,7 +96,7 @@ fn decode_price(
     if pair.is_some() && fields.find_text(tags.currency)?.is_none() {
         return Err(create_unsupported_error("tag 15 is required for an amount in the terms currency"));
     }
-    check_settlement(fields, tags, settlement_date)?;
+    check_settlement(fields, tags, settlement_date, context.get_trade_date())?;
     check_value(fields, tags.side, &[&format_side(line.side).to_string()])?;
     // A bid and an offer are always for the base currency.
     let base_side = if pair.is_some() { invert_side(line.side) } else { line.side };

@@ -1,7 +1,7 @@
 //! Decodes the fields that orders and quotes share, and refuses a value that the trade would not meet.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_market::{BondInstrument, CouponRate, Date, Instrument, InstrumentKind, MemberId};
+use vireo_market::{BondInstrument, CouponRate, Date, Instrument, InstrumentKind, MemberId, parse_amount};
 
 use crate::{
     codec::{FieldError, Message, tag},
@@ -17,7 +17,9 @@ const BOND_SECURITY_TYPES: &[&str] = &[
     "TBOND", "TINT", "TNOTE", "TPRN", "UST", "USTB", "YANK",
 ];
 /// The values of Product (460) for agency, corporate, government, money market and municipal securities.
-const BOND_PRODUCTS: &[&str] = &["1", "3", "6", "9", "11"];
+const BOND_PRODUCTS: &[u64] = &[1, 3, 6, 9, 11];
+/// The value of SettlType (63) for cash settlement, T+0.
+pub(crate) const SAME_DAY_SETTLEMENT: &str = "1";
 /// The values of PartyRole (452) that name the other side: executing firm, contra firm and liquidity provider.
 const COUNTERPARTY_ROLES: [u64; 3] = [1, 17, 35];
 /// The values that name a trader, a system or the firm that entered the message.
@@ -58,7 +60,7 @@ pub(crate) struct LineTags {
     maturity_date: u32,
     pub currency: u32,
     price_type: u32,
-    settlement_type: u32,
+    pub settlement_type: u32,
     pub settlement_date: u32,
     pub side: u32,
     pub quantity: u32,
@@ -109,26 +111,48 @@ pub(crate) fn create_value_error(tag: u32, cause: impl std::fmt::Display) -> Ter
     TermsError::Refused(OrderRejectReason::Other, format!("tag {tag}: {cause}"))
 }
 
-/// Fails if `tag` is present with a value outside `values`.
+/// Fails if `tag` is present with a value outside `values`. Its FIX data type must have one spelling for each value.
 pub(crate) fn check_value(fields: &Message, tag: u32, values: &[&str]) -> Result<(), TermsError> {
-    match fields.find_text(tag)? {
+    check_membership(tag, fields.find_text(tag)?, values)
+}
+
+/// Like [`check_value`], for an integer, which may have leading zeros.
+pub(crate) fn check_number(fields: &Message, tag: u32, values: &[u64]) -> Result<(), TermsError> {
+    check_membership(tag, fields.find_number(tag)?, values)
+}
+
+fn check_membership<T: PartialEq + ToString>(
+    tag: u32,
+    value: Option<T>,
+    values: &[T],
+) -> Result<(), TermsError> {
+    match value {
         Some(_) if values.is_empty() => Err(create_unsupported_error(format!("tag {tag} must be absent"))),
         Some(value) if !values.contains(&value) => {
+            let values = Vec::from_iter(values.iter().map(T::to_string));
             Err(create_unsupported_error(format!("tag {tag} must be {}", values.join(" or "))))
         }
         _ => Ok(()),
     }
 }
 
-/// Fails unless `fields` allow settlement on `date`.
-pub(crate) fn check_settlement(fields: &Message, tags: &LineTags, date: Date) -> Result<(), TermsError> {
-    if fields.find_text(tags.settlement_date)?.is_none() {
-        // Regular settlement is on the market's business date.
-        return check_value(fields, tags.settlement_type, &["0"]);
-    }
+/// Fails unless `fields` allow a trade of `trade_date` to settle on `date`.
+pub(crate) fn check_settlement(
+    fields: &Message,
+    tags: &LineTags,
+    date: Date,
+    trade_date: Date,
+) -> Result<(), TermsError> {
     check_value(fields, tags.settlement_date, &[&format_date(date).to_string()])?;
-    // "Future" means the date that the message names.
-    check_value(fields, tags.settlement_type, &["0", "6"])
+    // Regular settlement is on the market's business date, and "future" is on the date that the message names.
+    let types = [
+        ("0", true),
+        (SAME_DAY_SETTLEMENT, date == trade_date),
+        ("6", fields.find_text(tags.settlement_date)?.is_some()),
+    ];
+    let allowed_types =
+        Vec::from_iter(types.into_iter().filter_map(|(code, is_allowed)| is_allowed.then_some(code)));
+    check_value(fields, tags.settlement_type, &allowed_types)
 }
 
 pub(crate) fn decode_quantity(
@@ -167,12 +191,12 @@ pub(crate) fn decode_instrument<'a>(
     if !is_cusip {
         check_value(fields, source_tag, if isin::validate(id).is_ok() { &["4", "8"] } else { &["8"] })?;
     }
-    check_value(fields, tags.price_type, &[get_price_type(instrument)])?;
+    check_number(fields, tags.price_type, &[get_price_type(instrument)])?;
     match &instrument.kind {
         InstrumentKind::Bond(bond) => check_bond(fields, tags, bond)?,
         InstrumentKind::Fx { .. } => {
             check_value(fields, tags.security_type, &["FOR", "FXSPOT"])?;
-            check_value(fields, tags.product, &["4"])?;
+            check_number(fields, tags.product, &[4])?;
             check_value(fields, tags.coupon_rate, &[])?;
             check_value(fields, tags.maturity_date, &[])?;
         }
@@ -182,7 +206,7 @@ pub(crate) fn decode_instrument<'a>(
 
 fn check_bond(fields: &Message, tags: &LineTags, bond: &BondInstrument) -> Result<(), TermsError> {
     check_value(fields, tags.security_type, BOND_SECURITY_TYPES)?;
-    check_value(fields, tags.product, BOND_PRODUCTS)?;
+    check_number(fields, tags.product, BOND_PRODUCTS)?;
     check_value(fields, tags.maturity_date, &[&format_date(bond.maturity_date).to_string()])?;
     match fields.find_text(tags.coupon_rate)? {
         Some(text) if text.parse::<CouponRate>().ok() != Some(bond.coupon_percent) => {
@@ -219,6 +243,8 @@ pub(crate) fn decode_counterparties(
 /// Fails unless the body of `message` describes one unit of a package, as its legs define it.
 pub(crate) fn check_package(message: &Message) -> Result<(), TermsError> {
     check_value(message, tag::SECURITY_TYPE, &["MLEG"])?;
-    check_value(message, tag::ORDER_QTY, &["1"])?;
+    if message.find_text(tag::ORDER_QTY)?.is_some_and(|text| parse_amount(text, 0) != Ok(1)) {
+        return Err(create_unsupported_error("tag 38 must be 1"));
+    }
     check_value(message, tag::SIDE, &["B", "1"])
 }

@@ -64,7 +64,8 @@ impl FieldError {
 }
 
 fn parse_number(digits: &[u8]) -> Option<u64> {
-    ((1..=MAX_NUMBER_DIGITS).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit))
+    let significant_count = digits.iter().skip_while(|digit| **digit == b'0').count();
+    (!digits.is_empty() && significant_count <= MAX_NUMBER_DIGITS && digits.iter().all(u8::is_ascii_digit))
         .then(|| digits.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')))
 }
 
@@ -188,6 +189,10 @@ impl<'a> Message<'a> {
 
     pub fn get_number(&self, tag: u32) -> Result<u64, FieldError> {
         self.get_value(tag, |text| parse_number(text.as_bytes()))
+    }
+
+    pub fn find_number(&self, tag: u32) -> Result<Option<u64>, FieldError> {
+        self.find_bytes(tag)?.map(|_| self.get_number(tag)).transpose()
     }
 
     pub fn get_timestamp(&self, tag: u32) -> Result<UtcTimestamp, FieldError> {

@@ -8,6 +8,7 @@ use crate::{
     storage::LogRecord,
 };
 
+const LOGOUT_TEXT: &str = "logout requested";
 const MAX_CLOCK_SKEW_MS: u64 = 120_000;
 const MAX_HEARTBEAT_SECONDS: u64 = 3_600;
 /// Each reset logs and sends every unconfirmed report again, so their sustained rate is limited to this.
@@ -35,6 +36,7 @@ impl Session {
             is_test_request_open: false,
             first_valid_test_request: 0,
             inbound_gap: None,
+            logout_sequence: None,
             resend_range: None,
             first_served: self.numbers.next_outbound,
             logon_buffer: None,
@@ -91,9 +93,7 @@ impl Session {
     ) -> Result<(), FieldError> {
         logon.check_tags()?;
         let is_replay_requested = logon.get_flag(tag::REPLAY_TRADES)?;
-        let next_expected = (logon.find_text(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?)
-            .map(|_| logon.get_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM))
-            .transpose()?;
+        let next_expected = logon.find_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM)?;
         let (heartbeat_seconds, is_reset) =
             (logon.get_number(tag::HEART_BT_INT)?, logon.get_flag(tag::RESET_SEQ_NUM_FLAG)?);
         for (tag, is_valid) in [
@@ -122,11 +122,17 @@ impl Session {
             context.log.append_change(&self.member, LogRecord::SequencesReset);
         } else if sequence < self.numbers.next_inbound {
             self.refuse_low_sequence(context, sequence);
+        } else if let Some(received) = next_expected.filter(|number| *number > self.numbers.next_outbound) {
+            let expected = self.numbers.next_outbound;
+            let text = format!(
+                "NextExpectedMsgSeqNum too high, expecting at most {expected} but received {received}"
+            );
+            self.log_out(context, &text);
         }
         let Some(link) = &mut self.link else { return Ok(()) };
         (link.heartbeat_ms, link.first_valid_test_request) =
             (heartbeat_seconds * 1000, self.numbers.next_outbound);
-        (link.inbound_gap, link.resend_range) = (None, None);
+        (link.inbound_gap, link.logout_sequence, link.resend_range) = (None, None, None);
         link.logon_times.min_new_sequence = *self.first_logon_sequence.get_or_insert(sequence);
         let logon_sequence = self.numbers.next_outbound;
         link.logon_buffer = Some(LogonBuffer::new(logon_sequence));
@@ -166,7 +172,9 @@ impl Session {
         let message_type = message.get_type();
         let has_flag = |tag| message.get_flag(tag) == Ok(true);
         match message_type {
-            Some(MessageType::Logon) if has_flag(tag::RESET_SEQ_NUM_FLAG) => {
+            Some(MessageType::Logon)
+                if has_flag(tag::RESET_SEQ_NUM_FLAG) && !has_flag(tag::POSS_DUP_FLAG) =>
+            {
                 self.answer_logon(context, message, sequence)?
             }
             Some(MessageType::SequenceReset) if !has_flag(tag::GAP_FILL_FLAG) => {
@@ -176,7 +184,10 @@ impl Session {
             _ if sequence == self.numbers.next_inbound => return self.handle_message(context, message),
             _ if sequence < self.numbers.next_inbound && has_flag(tag::POSS_DUP_FLAG) => {}
             _ if sequence < self.numbers.next_inbound => self.refuse_low_sequence(context, sequence),
-            Some(MessageType::Logout) => self.log_out(context, "logout requested"),
+            Some(MessageType::Logout) if !has_flag(tag::POSS_DUP_FLAG) => {
+                self.link.iter_mut().for_each(|link| link.logout_sequence = Some(sequence));
+                self.request_resend(context, sequence);
+            }
             _ => {
                 // The message is dropped, since the resend extends to it. A ResendRequest is served all the same,
                 // or two sides with gaps would wait for each other.
@@ -215,7 +226,9 @@ impl Session {
             }
             Some(MessageType::ResendRequest) => self.start_resend(message)?,
             Some(MessageType::SequenceReset) => self.skip_inbound_numbers(message)?,
-            Some(MessageType::Logout) => self.log_out(context, "logout requested"),
+            // A resent one only fills its number.
+            Some(MessageType::Logon | MessageType::Logout) if message.get_flag(tag::POSS_DUP_FLAG)? => {}
+            Some(MessageType::Logout) => self.log_out(context, LOGOUT_TEXT),
             Some(MessageType::Logon) => self.log_out(context, "the session is already logged on"),
             Some(MessageType::Reject | MessageType::BusinessMessageReject) => {
                 let sequence = message.get_number(tag::REF_SEQ_NUM).ok();
@@ -224,6 +237,16 @@ impl Session {
             _ => return Ok(true),
         }
         Ok(false)
+    }
+
+    /// Confirms a Logout that followed a gap, once every message before it has been handled.
+    pub(super) fn confirm_deferred_logout(&mut self, context: &mut Context) {
+        if let Some(sequence) = self.link.as_ref().and_then(|link| link.logout_sequence)
+            && sequence <= self.numbers.next_inbound
+        {
+            self.numbers.next_inbound = self.numbers.next_inbound.max(sequence + 1);
+            self.log_out(context, LOGOUT_TEXT);
+        }
     }
 
     fn refuse_low_sequence(&mut self, context: &mut Context, sequence: u64) {

@@ -74,6 +74,8 @@ struct Link {
     first_valid_test_request: u64,
     /// The time of the last ResendRequest or of the last progress on it, and the highest number seen since.
     inbound_gap: Option<(u64, u64)>,
+    /// The number of a Logout that waits for the messages of a gap before it.
+    logout_sequence: Option<u64>,
     /// The inclusive range that remains to be resent.
     resend_range: Option<(u64, u64)>,
     /// The number of this connection's Logon, or the lowest that the member has asked for on it.
@@ -220,6 +222,7 @@ impl Session {
     /// Continues a resend, and runs the timers.
     pub fn advance(&mut self, context: &mut Context) {
         self.continue_resend(context);
+        self.confirm_deferred_logout(context);
         if self.get_gap_timeout_ms().is_some_and(|timeout_ms| timeout_ms <= context.time.monotonic_ms) {
             self.request_resend(context, 0);
         }

@@ -445,3 +445,49 @@ fn tell_a_member_whose_admission_is_unread_to_log_on_again() {
     let logout = "35=5|58=the gateway has not read the member's admission yet; log on again later";
     fixture.expect_messages(&client, &[logout]);
 }
+
+#[test]
+fn request_the_gap_before_a_logout_and_confirm_it_afterwards() {
+    for is_logout_filled in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut client = fixture.start_session(CLIENT);
+        fixture.send_numbered_message(&client, 3, "35=5");
+        fixture.expect_messages(&client, &["35=2|7=2|16=0"]);
+
+        let order = format!("{BOND_ORDER}|11=A1|43=Y|122={}", fixture.time.utc);
+        let mut frames = create_frame(&fixture.add_header(&client, 2, &order));
+        if is_logout_filled {
+            frames.extend(create_frame(&fixture.add_header(&client, 3, "35=4|43=Y|123=Y|36=4")));
+        }
+        fixture.deliver_input(Input::Received(client.connection, frames));
+        fixture.expect_messages(&client, &["35=5|58=logout requested"]);
+        assert_eq!((fixture.is_connected(&client), fixture.gateway.orders.len()), (false, 1));
+
+        client.next_sequence = 4;
+        fixture.log_on(&mut client, "");
+        fixture.expect_messages(&client, &["35=A"]);
+    }
+}
+
+#[test]
+fn consume_only_the_number_of_a_resent_logout_or_logon() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for fields in ["35=5", "35=A|98=0|108=30", "35=A|98=0|108=30|141=Y"] {
+        fixture.send_message(&mut client, &format!("{fields}|43=Y|122={}", fixture.time.utc));
+        exchange_heartbeats(&mut fixture, &mut client, 1);
+    }
+}
+
+#[test]
+fn log_out_if_the_next_expected_number_of_a_logon_is_too_high() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.close_connection(client.connection);
+
+    fixture.log_on(&mut client, "|789=3");
+
+    let logout = "35=5|58=NextExpectedMsgSeqNum too high, expecting at most 2 but received 3";
+    fixture.expect_messages(&client, &[logout]);
+    assert!(!fixture.is_connected(&client));
+}

@@ -196,3 +196,44 @@ fn report_the_trade_date_of_the_market_and_negative_accrued_interest() {
     fixture.gateway.advance_trade("A1", SETTLED);
     fixture.expect_messages(&client, &["75=20270129|381=99.50|159=-0.42|118=99.08"; 2]);
 }
+
+#[test]
+fn accept_every_spelling_of_an_integer_and_a_quantity() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for order in [
+        format!("{BOND_ORDER}|11=A|854=00|460=06|423=01|110=0.00"),
+        format!("{FX_ORDER}|11=B|460=004|423=000000000000000000002"),
+        format!("{PACKAGE_ORDER}|607=04|11=C|38=01.00").replace("555=", "555=0"),
+    ] {
+        fixture.send_message(&mut client, &order);
+        fixture.expect_messages(&client, &["150=0"]);
+    }
+
+    let (mut fixture, mut dealer) = start_dealer(&[(FX_ID, Side::Buy)]);
+    fixture.send_message(
+        &mut dealer,
+        &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|133=1.25|537=01|555=00"),
+    );
+    fixture.expect_messages(&dealer, &[]);
+    assert_eq!(fixture.gateway.answers.len(), 1);
+}
+
+#[test]
+fn accept_same_day_settlement_only_while_the_business_date_is_today() {
+    const HALF_DAY_MS: u64 = 12 * 3_600_000;
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    for fields in ["63=1", "63=1|64=20270129"] {
+        expect_refusal(&mut fixture, &mut client, &format!("{FX_ORDER}|11=A|{fields}"), "150=8", 63);
+    }
+
+    // It is 20 s before the end of the business date, 2027-01-29.
+    fixture.time.utc.0 += 3 * HALF_DAY_MS - 20_000;
+    for (order_id, order) in [("B", format!("{FX_ORDER}|63=1")), ("C", format!("{PACKAGE_ORDER}|587=1"))] {
+        fixture.send_message(&mut client, &format!("{order}|11={order_id}"));
+        fixture.expect_messages(&client, &["150=0"]);
+        let terms = fixture.gateway.get_terms(order_id);
+        assert_eq!((terms.settlement_date, terms.lifetime_ms), ("2027-01-29".parse().ok(), Some(20_000)));
+    }
+}
