@@ -20,7 +20,7 @@ use vireo_audit::{
 use vireo_crypto::SigningKey;
 use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_reports::format_time;
-use vireo_runtime::raise_open_file_limit;
+use vireo_runtime::{raise_open_file_limit, sync_directory};
 
 use super::{
     GenesisArgument,
@@ -113,8 +113,8 @@ fn export_history(
 
     let describe_failure = || format!("cannot write {}", output.display());
     let output_path = path::absolute(&output)?;
-    let mut file =
-        NamedTempFile::new_in(output_path.parent().unwrap_or(&output_path)).with_context(describe_failure)?;
+    let output_directory = output_path.parent().unwrap_or(&output_path);
+    let mut file = NamedTempFile::new_in(output_directory).with_context(describe_failure)?;
     let mut buffer = BufWriter::with_capacity(BUFFER_BYTES, file.as_file_mut());
     let mut writer =
         HistoryWriter::new(&mut buffer, network_id, last_height).with_context(describe_failure)?;
@@ -154,6 +154,7 @@ fn export_history(
     buffer.flush().and_then(|()| buffer.get_ref().sync_all()).with_context(describe_failure)?;
     drop(buffer);
     let byte_count = file.persist_noclobber(&output).with_context(describe_failure)?.metadata()?.len();
+    sync_directory(output_directory).with_context(describe_failure)?;
 
     let proofs = match gaps.count_heights() {
         0 => "Every height has its proofs.".to_owned(),

@@ -23,7 +23,7 @@ use crate::{
     writer::SharedState,
 };
 
-const BACKFILL_DIRECTORY: &str = "backfill";
+pub(crate) const BACKFILL_DIRECTORY: &str = "backfill";
 
 /// The only row of [`Table::Backfill`]. A store that began at genesis has none, which equals the default.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -12,7 +12,7 @@ use crate::{
     codec::{RecordDecoder, RecordEncoder},
     entry::{Entry, Format},
     error::{Result, StoreError},
-    tables::Tables,
+    tables::{Tables, check_snapshot_tables},
     writer::Writer,
 };
 
@@ -67,6 +67,7 @@ impl Store {
     ) -> Result<(Self, StoreReader)> {
         let directory = directory.as_ref();
         let directory_lock = lock_directory(directory)?;
+        check_snapshot_tables(directory)?;
         let tables = Tables::open(&directory.join(TABLES_DIRECTORY))?;
         let checkpoint = LoadedCheckpoint::load(&tables, &configuration)?;
         let checkpoint_height = checkpoint.state.header.height;

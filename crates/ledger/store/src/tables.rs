@@ -30,7 +30,11 @@ use parking_lot::{Mutex, MutexGuard};
 use vireo_protocol::{Nullifier, wire::encode};
 use vireo_runtime::{create_private_directory, sync_directory};
 
-use crate::error::{Result, StoreError, decode};
+use crate::{
+    backfill::BACKFILL_DIRECTORY,
+    error::{Result, StoreError, decode},
+    store::TABLES_DIRECTORY,
+};
 
 const DATA_BLOCK_BYTES: u32 = 4 << 10;
 const FILE_BYTES: u64 = 16 << 20;
@@ -153,6 +157,24 @@ impl WriteBatch {
     }
 }
 
+/// Fails if the store in `store_directory` began with a snapshot, and a tree has no [`CURRENT_VERSION_FILE`]. The log
+/// of such a store cannot rebuild its tables.
+pub(crate) fn check_snapshot_tables(store_directory: &Path) -> Result<()> {
+    let exists =
+        |path: &Path| fs::exists(path).map_err(|source| StoreError::Io { path: path.to_owned(), source });
+    if !exists(&store_directory.join(BACKFILL_DIRECTORY))? {
+        return Ok(());
+    }
+    for TreeSettings { directory_name, .. } in [LIVE_SETTINGS, PERMANENT_SETTINGS] {
+        let path = store_directory.join(TABLES_DIRECTORY).join(directory_name).join(CURRENT_VERSION_FILE);
+        if !exists(&path)? {
+            let cause = "and a log that starts after a snapshot cannot rebuild the tables";
+            return Err(StoreError::Corrupt(format!("{} is missing, {cause}", path.display())));
+        }
+    }
+    Ok(())
+}
+
 /// Empties both trees if either has no [`CURRENT_VERSION_FILE`], so that the log rebuilds them. lsm-tree would treat
 /// that tree as new, and then fail to create a table whose file still exists.
 fn discard_unlisted_tables(directory: &Path) -> io::Result<()> {
@@ -210,8 +232,10 @@ fn list_table_checksums(path: &Path) -> io::Result<Vec<(u64, u128)>> {
     Ok(checksums)
 }
 
-/// Checks each table of the store's tables in `directory` against its checksum, and writes no file.
-pub fn verify_tables(directory: &Path) -> Result<()> {
+/// Checks that the store in `store_directory` has the tables that it needs, each with its checksum. It writes no file.
+pub fn verify_tables(store_directory: &Path) -> Result<()> {
+    check_snapshot_tables(store_directory)?;
+    let directory = store_directory.join(TABLES_DIRECTORY);
     for tree in [LIVE_SETTINGS, PERMANENT_SETTINGS].map(|settings| directory.join(settings.directory_name)) {
         // The store rebuilds a tree without one from its log.
         let Some(path) = verify_version_file(&tree)? else { continue };

@@ -23,6 +23,7 @@ use crate::{
 };
 
 /// The settlement node's tables refer to its logs, so they are copied first.
+const STORE_PATH: &str = "ledger";
 const TABLES_PATH: &str = "ledger/tables";
 const MAX_OPEN_ATTEMPTS: usize = 1_000;
 
@@ -139,7 +140,7 @@ impl Copier<'_> {
 
 /// Verifies any tables in `data_directory`. An error names those in `origin_directory`.
 pub(crate) fn check_tables(data_directory: &Path, origin_directory: &Path) -> Result<()> {
-    let directory = data_directory.join(TABLES_PATH);
+    let directory = data_directory.join(STORE_PATH);
     if !directory.is_dir() {
         return Ok(());
     }
@@ -189,7 +190,6 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
     // The listing of a link without a target fails.
     if tables_directory.is_dir() || tables_directory.is_symlink() {
         copier.copy_tables(&tables_directory)?;
-        check_tables(&copier.destination, &source)?;
     }
     copier.excluded_paths.push(tables_directory);
     // A node prunes an entry of its log once an archive has it, so the archives are copied after the log.
@@ -197,6 +197,7 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
     copier.copy_directory(&log_directory)?;
     copier.excluded_paths.push(log_directory);
     copier.copy_directory(&source)?;
+    check_tables(&copier.destination, &source)?;
 
     let (name, role, node_key) = (config.name.clone(), config.role, signing_key.get_public_key());
     let manifest = Manifest { name, role, node_key, network_id, started_at_ms, files: copier.files };

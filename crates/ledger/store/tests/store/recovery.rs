@@ -333,10 +333,10 @@ fn find_damage_to_any_table_without_a_change_of_the_files() {
 
     assert!(paths.len() > 2);
     for path in paths {
-        verify_tables(&tables_directory).unwrap();
+        verify_tables(directory.path()).unwrap();
         let original = fs::read(&path).unwrap();
         flip_middle_byte(&path);
-        assert!(verify_tables(&tables_directory).is_err(), "damage to {} is not detected", path.display());
+        assert!(verify_tables(directory.path()).is_err(), "damage to {} is not detected", path.display());
         fs::write(path, original).unwrap();
     }
     assert!(unlisted_path.exists());

@@ -1,13 +1,13 @@
 //! Starting a store from another store's checkpoint.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use tempfile::{TempDir, tempdir};
 use vireo_protocol::{
     CertifiedHeader, Nullifier, StateValue, Stream,
     rpc::{Cursor, Query, ReadResult},
 };
-use vireo_store::{MAX_ROWS_PER_CHUNK, SnapshotChunk, SnapshotImport, StoreError};
+use vireo_store::{MAX_ROWS_PER_CHUNK, SnapshotChunk, SnapshotImport, StoreError, verify_tables};
 
 use crate::model::Model;
 
@@ -137,4 +137,23 @@ fn refuse_an_endless_sequence_of_state_entries() {
     let chunk = SnapshotChunk { state_entries: vec![entry; 65_536], ..SnapshotChunk::default() };
     let result = (0..33).try_for_each(|_| import.add_chunk(chunk.clone()));
     assert!(matches!(result, Err(StoreError::InvalidSnapshot { .. })));
+}
+
+#[test]
+fn refuse_missing_tables_of_a_store_that_began_with_a_snapshot_and_delete_none() {
+    let (model, directory) = (Model::new(1, 100), tempdir().unwrap());
+    let (_, certificate, chunk) = export_snapshot(&model);
+    import_snapshot(&model, directory.path(), &certificate, chunk).unwrap();
+    drop(model.open_store(&directory));
+
+    for name in ["tables/live/current", "tables/permanent/current", "tables"] {
+        let (path, moved_path) = (directory.path().join(name), directory.path().join("moved"));
+        fs::rename(&path, &moved_path).unwrap();
+        assert!(matches!(verify_tables(directory.path()), Err(StoreError::Corrupt(_))), "without {name}");
+        assert!(model.try_open_store(&directory).is_err(), "without {name}");
+
+        fs::rename(moved_path, path).unwrap();
+        verify_tables(directory.path()).unwrap();
+        assert_eq!(model.open_store(&directory).0.get_executed_header(), certificate.header);
+    }
 }
