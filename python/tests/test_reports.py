@@ -1,11 +1,12 @@
 """A hosted member's statements, disclosures, and lists of orders and trades."""
 
 import json
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from support import AUTOMATIC_DEALERS, Sandbox, create_line, get_error, settle_order
+from support import AUTOMATIC_DEALERS, EXECUTABLE, Sandbox, create_line, get_error, settle_order
 
 from vireo import Client, TradeReport
 
@@ -108,3 +109,26 @@ def test_list_each_order_and_trade_once_with_its_current_status(
 )
 def test_refuse_an_invalid_report(sandbox: Sandbox, path: str, expected: tuple[int, str]) -> None:
     assert get_error(sandbox.send_request("client-1", "GET", path)) == expected
+
+
+@pytest.mark.parametrize("path", ["statements", "receipts?limit=1000", "trades?limit=1000", "events"])
+def test_include_a_returned_receipt_without_min_height(
+    sandbox: Sandbox, client: Client, order_id: str, path: str
+) -> None:
+    for index in range(3):
+        with client.stream_events() as stream:
+            query = f"?cursor={stream.cursor}" if path == "events" else ""
+        order = settle_order(client, f"{order_id}-{index}")
+
+        assert order.nullifier in sandbox.send_request("client-1", "GET", f"/v1/{path}{query}").text
+
+
+def test_sync_the_directory_of_an_exported_history(sandbox: Sandbox, tmp_path: Path) -> None:
+    tracer = ["strace", "--follow-forks", "--decode-fds", "--trace=fsync"]
+    arguments = ["history", "export", "--network", sandbox.directory, "--output", tmp_path / "history.bin"]
+
+    trace = subprocess.run(
+        [*tracer, EXECUTABLE, *arguments], capture_output=True, text=True, check=True
+    ).stderr
+
+    assert f"<{tmp_path}>" in trace

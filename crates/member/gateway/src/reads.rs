@@ -197,7 +197,10 @@ impl Reads {
                 "max_count must be from 1 to {MAX_RECEIPTS_PER_CALL}, got {max_count}"
             )));
         }
-        if first_sequence >= context.accounts[account].get_wallet().get_event_count() {
+        // The ledger may have later receipts, which the balances and the orders would not yet reflect.
+        let event_count = context.accounts[account].get_wallet().get_event_count();
+        let max_count = event_count.saturating_sub(first_sequence).min(max_count.into()) as u32;
+        if max_count == 0 {
             return Ok(Some(Reply::Receipts(Vec::new())));
         }
         let query = create_records_query(context, account, first_sequence, max_count);

@@ -30,6 +30,17 @@ pub(crate) async fn read_receipts(caller: &Caller, sequences: &mut Range<u64>) -
     Ok(receipts)
 }
 
+/// Returns the height of the caller's latest receipt, if it has one.
+pub(crate) async fn find_latest_receipt_height(caller: &Caller) -> Result<Option<u64>> {
+    let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
+    for sequence in (0..event_count).rev() {
+        if let Some(receipt) = read_receipts(caller, &mut (sequence..event_count)).await?.last() {
+            return Ok(Some(receipt.get_header().height));
+        }
+    }
+    Ok(None)
+}
+
 /// Returns the ids that the gateway still has of the caller's orders among `nullifiers`.
 pub(crate) async fn read_order_ids(caller: &Caller, nullifiers: Vec<Nullifier>) -> Result<OrderIds> {
     let (network_id, mut order_ids) = (caller.configuration.get_network_id(), OrderIds::new());

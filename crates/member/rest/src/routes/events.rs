@@ -75,9 +75,7 @@ pub(super) async fn list_events(
     let _session = caller.identity.open_session(PAGE_GRACE_PERIOD);
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
     let mut subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
-    if parameters.min_height.is_some() {
-        caller.hub.wait_until_current(&caller.identity.member).await?;
-    }
+    caller.hub.wait_until_current(&caller.identity.member).await?;
     let mut items = subscription.read_events(limit).await?;
     if let Some(wait) = wait.filter(|_| items.is_empty()) {
         items = timeout(wait, subscription.receive_events(limit)).await.unwrap_or(Ok(Vec::new()))?;

@@ -14,7 +14,7 @@ use vireo_reports::{BlockTime, OrderIds, StatementBuilder, format_time, list_sta
 use crate::{
     error::{Error, ErrorCode, ErrorResponse, Result},
     extract::{Caller, Query},
-    history::{create_viewer, read_order_ids, read_receipts},
+    history::{create_viewer, find_latest_receipt_height, read_order_ids, read_receipts},
     model::Statement,
 };
 
@@ -27,7 +27,7 @@ const MAX_STATEMENT_BYTES: usize = 16 << 20;
 pub(super) struct StatementParameters {
     /// The `closing_height` of the previous statement. The default is 0.
     after_height: Option<u64>,
-    /// The last block of the period. The default is the gateway's latest.
+    /// The last block of the period. The default is the gateway's latest, which has every receipt that it has returned.
     #[param(minimum = 1)]
     height: Option<u64>,
     /// Adds a sese.025 for each settled bond line, and a camt.054 for each trade or payment that moved cash.
@@ -99,6 +99,10 @@ async fn build_statement(
     caller: &Caller,
     parameters: &StatementParameters,
 ) -> Result<vireo_reports::Statement> {
+    if parameters.height.is_none() {
+        // The gateway returns a receipt before it is complete at the receipt's block.
+        caller.wait_for_height(&caller.identity.member, find_latest_receipt_height(caller).await?).await?;
+    }
     let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
     let (after_height, height) =
         (parameters.after_height.unwrap_or(0), parameters.height.unwrap_or(head.complete.height));
