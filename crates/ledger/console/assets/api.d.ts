@@ -81,7 +81,7 @@ export interface Overview {
 
 export interface BlockPage {
   certificate: {
-    header: { height: number; wall_time_ms: number };
+    header: { height: number; wall_time_ms: number; ledger_time_ms: number };
     digest: string;
     signers: { index: number; key: string | null; signature: string }[];
   };

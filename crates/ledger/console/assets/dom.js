@@ -129,15 +129,21 @@ export function createLiveTable({ id, title, emptyText, columns }) {
   };
 }
 
+/** The console's server has not answered, so the request may succeed once it does. */
+export class UnreachableError extends Error {}
+
 /**
  * Returns the resource at `path`, or throws the server's error message.
  * @param {string} path
  * @param {AbortSignal} signal
  */
 export async function fetchJson(path, signal) {
-  const response = await fetch(path, { signal });
+  const response = await fetch(path, { signal }).catch((error) => {
+    throw signal.aborted ? error : new UnreachableError("the console is unreachable");
+  });
   if (response.ok) return response.json();
   // A reverse proxy's error page is not JSON.
   const body = await response.json().catch(() => null);
-  throw new Error(body?.error ?? `the server answered with HTTP status ${response.status}`);
+  if (body?.error) throw new Error(body.error);
+  throw new UnreachableError(`the server answered with HTTP status ${response.status}`);
 }

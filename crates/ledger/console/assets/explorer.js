@@ -1,4 +1,5 @@
-// The receipt explorer. The URL's fragment selects what it shows: `#block/HEIGHT[/INDEX]` or `#nullifier/HEX`.
+// The receipt explorer. The URL's fragment selects what it shows: `#block/HEIGHT[/INDEX]`, `#nullifier/HEX`, or
+// `#query=TEXT` for a query that is neither.
 
 /** @import { BlockPage, NullifierSearch, RecordSummary } from "./api.js" */
 /** @import { Child, Column } from "./dom.js" */
@@ -10,8 +11,9 @@ import {
   createNote,
   fetchJson,
   getElement,
+  UnreachableError,
 } from "./dom.js";
-import { ABSENT, abbreviateHex, formatCount, formatName, formatTime } from "./format.js";
+import { ABSENT, abbreviateHex, formatCount, formatDateTime, formatName, formatTime } from "./format.js";
 
 const SETTLEMENT_NODE_COUNT = 16;
 const RECORDS_PER_PAGE = 20;
@@ -31,6 +33,10 @@ const KIND_TONES = {
 };
 
 let lookup = new AbortController();
+/** @type {"answered" | "waiting" | "unreachable"} A lookup that the nodes have not answered stays waiting. */
+let lookupState = "answered";
+/** @type {number | null} */
+let haltedHeight = null;
 
 /** @param {AbortSignal} signal */
 function addTimeout(signal) {
@@ -101,6 +107,9 @@ function createBlock({ certificate, record_count, records }, openCount) {
     const title = `settlement-${index} is ${hasSigned ? "" : "not "}in the certificate`;
     return createElement("span", { class: `signer ${hasSigned ? "green" : "gray"}`, title }, String(index));
   };
+  // A deadline is on ledger time, which stops during a halt.
+  const formatDeadline = (/** @type {number} */ deadlineMs) =>
+    `${formatDateTime(header.wall_time_ms + deadlineMs - header.ledger_time_ms)} UTC, or later after a halt`;
   const createRecord = (/** @type {BlockPage["records"][number]} */ record, /** @type {number} */ position) =>
     createElement(
       "details",
@@ -116,7 +125,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
       createFields({
         nullifier: record.nullifier ?? "not public",
         venue: record.venue ?? (record.kind === "trade_settled" ? "not public" : null),
-        deadline_ms: record.deadline_ms,
+        deadline: record.deadline_ms === null ? null : formatDeadline(record.deadline_ms),
       }),
     );
   return createElement(
@@ -131,7 +140,7 @@ function createBlock({ certificate, record_count, records }, openCount) {
         createElement("a", { href: `#block/${header.height}` }, `Block ${formatCount(header.height)}`),
       ),
       createNote(
-        `${new Date(header.wall_time_ms).toISOString()}, ${formatCount(record_count)} public ${record_count === 1 ? "record" : "records"}`,
+        `${formatDateTime(header.wall_time_ms)} UTC, ${formatCount(record_count)} public ${record_count === 1 ? "record" : "records"}`,
       ),
       createBadge("green", `Verified: ${signers.length} of ${SETTLEMENT_NODE_COUNT} signatures`),
     ),
@@ -176,6 +185,7 @@ function renderIntroduction() {
  * @param {AbortSignal} signal
  */
 async function showBlock(height, offset, signal) {
+  if (haltedHeight !== null && Number(height) > haltedHeight) throw new Error(describeHalt());
   /** @type {BlockPage} */
   const page = await fetchJson(`api/blocks/${height}?offset=${offset}`, addTimeout(signal));
   const createLink = (/** @type {number} */ target, /** @type {string} */ text) =>
@@ -187,7 +197,8 @@ async function showBlock(height, offset, signal) {
     offset > 0 && createLink(Math.max(0, offset - RECORDS_PER_PAGE), "Earlier records"),
     nextOffset < page.record_count && createLink(nextOffset, "Later records"),
   );
-  renderDetail(createBlock(page, 1), pager);
+  const note = createNote("Payments are hidden here. Look one up by its nullifier.");
+  renderDetail(createBlock(page, 1), pager, createElement("div", { class: "pager" }, note));
 }
 
 /**
@@ -223,56 +234,79 @@ async function showNullifier(nullifier, signal, previous) {
   setTimeout(continueSearch, result.next_from === null ? REFRESH_INTERVAL_MS : 0);
 }
 
-/**
- * @param {unknown} error
- * @param {AbortSignal} signal
- */
-function showFailure(error, signal) {
-  if (signal.aborted) return;
-  const { name, message } = error instanceof Error ? error : new Error(String(error));
-  const reason = name === "TimeoutError" ? `the console did not answer within ${LOOKUP_TIMEOUT_MS / 1000} s` : message;
-  renderDetail(createElement("p", { class: "alert red", role: "alert" }, `Lookup failed: ${reason}`));
+function describeHalt() {
+  return `the ledger is halted at height ${formatCount(haltedHeight)}`;
 }
 
-/** @param {(signal: AbortSignal) => Promise<void>} show */
-async function runLookup(show) {
+/** @param {unknown} error */
+function showFailure(error) {
+  const { name, message } = error instanceof Error ? error : new Error(String(error));
+  const isTimeout = name === "TimeoutError";
+  if (isTimeout || error instanceof UnreachableError) lookupState = "unreachable";
+  const reason = isTimeout ? `the console did not answer within ${LOOKUP_TIMEOUT_MS / 1000} s` : message;
+  const halt = haltedHeight === null || reason === describeHalt() ? "" : `; ${describeHalt()}`;
+  renderDetail(createElement("p", { class: "alert red", role: "alert" }, `Lookup failed: ${reason}${halt}`));
+}
+
+/** @param {AbortSignal} signal */
+async function showSelection(signal) {
+  const [, height, offset] = location.hash.match(/^#block\/(\d+)(?:\/(\d{1,9}))?$/) ?? [];
+  const [, nullifier] = location.hash.match(/^#nullifier\/([0-9a-f]{64})$/i) ?? [];
+  const query = new URLSearchParams(location.hash.slice(1)).get("query");
+  if (height) return showBlock(height, Number(offset ?? 0), signal);
+  if (nullifier) return showNullifier(nullifier, signal);
+  if (query !== null) throw new Error(`expected a height or a nullifier of 64 hexadecimal digits, got "${query}"`);
+  if (location.hash) throw new Error(`the link ${location.hash} names no block or nullifier`);
+  renderIntroduction();
+}
+
+/** Shows what the fragment selects. Returns false if a later lookup has replaced this one. */
+async function runLookup() {
   lookup.abort();
   lookup = new AbortController();
   const { signal } = lookup;
-  renderDetail(createNote("Reading and verifying…"));
-  await show(signal).catch((error) => showFailure(error, signal));
-  if (signal.aborted) return;
+  lookupState = "waiting";
+  renderDetail(createNote(`Reading and verifying${haltedHeight === null ? "" : `, while ${describeHalt()}`}…`));
+  try {
+    await showSelection(signal);
+    if (!signal.aborted) lookupState = "answered";
+  } catch (error) {
+    if (!signal.aborted) showFailure(error);
+  }
+  return !signal.aborted;
+}
+
+export async function showFragment() {
+  if (!(await runLookup()) || !location.hash) return;
   getElement("detail").focus({ preventScroll: true });
   getElement("detail").scrollIntoView({ block: "start" });
 }
 
-export function showFragment() {
-  const [, height, offset] = location.hash.match(/^#block\/(\d+)(?:\/(\d{1,9}))?$/) ?? [];
-  const [, nullifier] = location.hash.match(/^#nullifier\/([0-9a-f]{64})$/i) ?? [];
-  if (height) runLookup((signal) => showBlock(height, Number(offset ?? 0), signal));
-  else if (nullifier) runLookup((signal) => showNullifier(nullifier, signal));
-  else if (location.hash)
-    runLookup(() => Promise.reject(new Error(`the link ${location.hash} names no block or nullifier`)));
-  else {
-    lookup.abort();
-    renderIntroduction();
-  }
+/**
+ * Repeats an unanswered lookup once the console is reachable again, and when a halt starts or ends.
+ * @param {number | null} latestHaltedHeight
+ */
+export function refreshLookup(latestHaltedHeight) {
+  const hasChanged = latestHaltedHeight !== haltedHeight;
+  haltedHeight = latestHaltedHeight;
+  if (lookupState === "unreachable" || (lookupState === "waiting" && hasChanged)) runLookup();
 }
 
 /**
  * Accepts a nullifier in either case and with a `0x` prefix, and a height with separators.
  * @param {string} query
  */
-export function submitQuery(query) {
+function createFragment(query) {
   const text = query.trim().toLowerCase();
   const [, nullifier] = text.match(/^(?:0x)?([0-9a-f]{64})$/) ?? [];
-  const height = /^\d{1,3}([, _]\d{3})+$|^\d{1,19}$/.test(text) && text.replaceAll(/\D/g, "");
-  if (nullifier || height) {
-    history.pushState(null, "", nullifier ? `#nullifier/${nullifier}` : `#block/${height}`);
-    showFragment();
-  } else {
-    runLookup(() =>
-      Promise.reject(new Error(`expected a height or a nullifier of 64 hexadecimal digits, got "${query}"`)),
-    );
-  }
+  if (nullifier) return `#nullifier/${nullifier}`;
+  if (/^\d{1,3}([, _]\d{3})+$|^\d{1,19}$/.test(text)) return `#block/${text.replaceAll(/\D/g, "")}`;
+  return `#${new URLSearchParams({ query })}`;
+}
+
+/** @param {string} query */
+export function submitQuery(query) {
+  const fragment = createFragment(query);
+  if (fragment !== location.hash) history.pushState(null, "", fragment);
+  showFragment();
 }

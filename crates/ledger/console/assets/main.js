@@ -1,8 +1,8 @@
 /** @import { Overview } from "./api.js" */
 import { renderDisputes } from "./disputes.js";
 import { createBadge, fetchJson, getElement, updateChildren } from "./dom.js";
-import { renderRecentRecords, showFragment, submitQuery } from "./explorer.js";
-import { renderOverview } from "./overview.js";
+import { refreshLookup, renderRecentRecords, showFragment, submitQuery } from "./explorer.js";
+import { findHaltedHeight, renderOverview } from "./overview.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 5000;
@@ -25,6 +25,7 @@ async function refreshOverview() {
   renderOverview(overview);
   renderDisputes(overview.disputes, overview.is_synchronized);
   renderRecentRecords(overview.records, overview.is_synchronized);
+  refreshLookup(findHaltedHeight(overview));
   return overview.is_synchronized ? POLL_INTERVAL_MS : POLL_INTERVAL_MS / 4;
 }
 

@@ -14,8 +14,13 @@ import {
 /** @typedef {NodeHealth & {name: string}} NamedNode */
 
 const HALT_THRESHOLD_MS = 5000;
+/** A block that was certified before a quorum was lost can arrive this much later. */
+const BLOCK_DELAY_MS = 1000;
 const AVERAGED_SECONDS = 10;
 const MAX_NAMES_IN_ALERT = 8;
+
+/** @type {{height: number, timeMs: number} | null} When the settlement nodes' states stopped showing a quorum. */
+let quorumLoss = null;
 
 /**
  * @param {string} prefix
@@ -104,6 +109,36 @@ function isHalted(overview) {
 }
 
 /** @param {Overview} overview */
+function recordQuorumLoss({ settlement, height }) {
+  if (getTone(settlement) === "red") quorumLoss ??= { height: height ?? 0, timeMs: performance.now() };
+  else quorumLoss = null;
+}
+
+/**
+ * A later block proves a quorum, so the nodes' states are then out of date, as at the end of a halt.
+ * @param {Overview} overview
+ */
+function isQuorumLost(overview) {
+  if (!quorumLoss) return false;
+  const blockTimeMs = performance.now() - (overview.block_age_ms ?? 0);
+  const hasLaterBlock = (overview.height ?? 0) > quorumLoss.height && blockTimeMs > quorumLoss.timeMs + BLOCK_DELAY_MS;
+  return isHalted(overview) || !hasLaterBlock;
+}
+
+/**
+ * Returns the ledger's height if the nodes that answer are too few to extend it, and otherwise null.
+ * @param {Overview} overview
+ */
+export function findHaltedHeight(overview) {
+  return isQuorumLost(overview) ? overview.height : null;
+}
+
+/** @param {Overview} overview */
+function hasNoWorkingVenue({ venues }) {
+  return venues.every((venue) => venue.is_retired || [venue.decision, venue.instruction].map(getTone).includes("red"));
+}
+
+/** @param {Overview} overview */
 function isAtRisk(overview) {
   const margin = computeSettlementMargin(overview);
   return margin !== null && margin <= 0 && !isHalted(overview);
@@ -113,8 +148,10 @@ function isAtRisk(overview) {
 function renderStatus(overview) {
   const selectBadge = () => {
     if (isHalted(overview)) return createBadge("red", "Halted");
-    if (getTone(overview.settlement) === "red") return createBadge("red", "No quorum");
-    if (overview.height === null) return createBadge("gray", "Connecting");
+    if (isQuorumLost(overview)) return createBadge("red", "No quorum");
+    const hasUnknownState = listCommittees(overview).map(getTone).includes("gray");
+    if (overview.height === null || hasUnknownState || quorumLoss) return createBadge("gray", "Connecting");
+    if (hasNoWorkingVenue(overview)) return createBadge("red", "No venue");
     if (isAtRisk(overview)) return createBadge("amber", "At risk");
     return overview.is_synchronized ? createBadge("green", "Live") : createBadge("blue", "Synchronizing");
   };
@@ -139,11 +176,12 @@ function renderAlerts(overview) {
   const alerts = [];
   if (isHalted(overview))
     alerts.push(["red", "The console sees no new block. While the ledger is halted, no deadline passes."]);
-  for (const { name, nodes, threshold } of listCommittees(overview).filter(
-    (committee) => getTone(committee) === "red",
+  for (const { name, nodes, threshold } of listCommittees(overview).filter((committee) =>
+    committee.name === "settlement" ? isQuorumLost(overview) : getTone(committee) === "red",
   )) {
     alerts.push(["red", `Committee ${name} has ${countReady(nodes)} ready nodes, and needs ${threshold}.`]);
   }
+  if (hasNoWorkingVenue(overview)) alerts.push(["red", "No venue has a quorum, so no order can trade."]);
   if (computeSettlementMargin(overview) === 0)
     alerts.push(["amber", "One more failure of a settlement node halts the ledger."]);
   const unhealthyNodes = listNodes(overview).filter((node) => node.state !== "ready" && node.state !== "unknown");
@@ -179,7 +217,9 @@ function renderFigures({ series, claims, venues, is_synchronized, has_every_clai
   const formatClaims = (/** @type {number} */ count) =>
     is_synchronized ? `${has_every_claim ? "" : "≥ "}${formatCount(count)}` : ABSENT;
   const isChallenged = is_synchronized && claims.challenged > 0;
-  const deadlineMs = isChallenged ? claims.response_deadline_in_ms : claims.challenge_deadline_in_ms;
+  const isResponseNext =
+    isChallenged && (claims.response_deadline_in_ms ?? Infinity) <= (claims.challenge_deadline_in_ms ?? Infinity);
+  const deadlineMs = isResponseNext ? claims.response_deadline_in_ms : claims.challenge_deadline_in_ms;
   const freeCounts = venues.flatMap((venue) => (venue.is_retired ? [] : (venue.collateral?.free_claims ?? [])));
   const hasBonds = freeCounts.length > 0;
   updateChildren(
@@ -208,8 +248,8 @@ function renderFigures({ series, claims, venues, is_synchronized, has_every_clai
     createFigure(
       "Nearest deadline",
       splitDuration(is_synchronized ? deadlineMs : null),
-      isChallenged ? "to answer a challenge" : "until a claim settles",
-      isChallenged ? "amber" : "",
+      isResponseNext ? "to answer a challenge" : "until a claim settles",
+      isResponseNext ? "amber" : "",
     ),
     createFigure(
       "Free bond",
@@ -374,6 +414,7 @@ function renderNodes(overview) {
 
 /** @param {Overview} overview */
 export function renderOverview(overview) {
+  recordQuorumLoss(overview);
   for (const render of [
     renderStatus,
     renderAlerts,

@@ -14,6 +14,7 @@ import {
   generateWorkload,
   NARROW_SCREEN,
   pauseNodes,
+  recordBadges,
   releaseResources,
   runVireo,
   startConsole,
@@ -62,7 +63,7 @@ test("follow a claim from the recent records, and find it by its nullifier and i
     await detail.getByText("Claim accepted").waitFor();
     const nullifier = page.url().split("/").at(-1) ?? "";
     const text = await detail.innerText();
-    assert.match(text, /Verified: 11 of 16 signatures[\s\S]*deadline_ms\s+\d+[\s\S]*Claim settled/);
+    assert.match(text, /Verified: 11 of 16 signatures[\s\S]*deadline\s+20[\d-]+ [\d:]+ UTC[\s\S]*Claim settled/);
     const response = await (await page.request.get(`${consoleUrl}api/nullifiers/${nullifier}`)).text();
     const market = JSON.parse(await readFile(join(directory, "network/market.json"), "utf8"));
     for (const { address } of market.members) {
@@ -76,6 +77,7 @@ test("follow a claim from the recent records, and find it by its nullifier and i
     await submitQuery(page, height);
     await detail.getByText("record 0", { exact: true }).waitFor();
     assert.equal(await detail.locator("h3").innerText(), `Block ${height}`);
+    await detail.getByText("Payments are hidden").waitFor();
     await submitQuery(page, ` 0x${nullifier.toUpperCase()} `);
     await detail.getByText("Claim settled").waitFor();
     await submitQuery(page, "0".repeat(64));
@@ -255,4 +257,112 @@ test("raise no quorum alarm for a venue whose nodes only lag", () =>
     await page.getByText("Lagging: decision-0-0").waitFor();
     assert.equal(await page.getByText(/No quorum|Committee decision/).count(), 0);
     await page.unrouteAll({ behavior: "wait" });
+  }));
+
+test("report in the header that no venue has a quorum", async (context) => {
+  const status = await runVireo("network status --directory network");
+  await withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    const resumeNodes = pauseNodes(context, /^decision-\d-[0-2]$/, status);
+    await page.getByText("43 of 49 nodes ready").waitFor();
+    assert.equal(await page.locator("#status .badge.red").innerText(), "No venue");
+    await checkLayout(page, "no-venue");
+    resumeNodes();
+    await page.getByText("49 of 49 nodes ready").waitFor();
+  });
+});
+
+test("show the nearer of a claim's deadline and a response's", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("Live", { exact: true }).waitFor();
+    /** @type {Overview} */
+    const overview = await (await page.request.get(`${consoleUrl}api/overview`)).json();
+    for (const [challenge_deadline_in_ms, expected] of /** @type {const} */ ([
+      [3000, /3\s*s\s+until a claim settles/],
+      [40_000, /29.8\s*s\s+to answer a challenge/],
+    ])) {
+      const claims = {
+        pending: 1,
+        challenged: 1,
+        defended: 0,
+        challenge_deadline_in_ms,
+        response_deadline_in_ms: 29_800,
+      };
+      const json = { ...overview, claims, height: challenge_deadline_in_ms };
+      await page.route("**/api/overview", (route) => route.fulfill({ json }));
+      await page.getByText(`Height ${json.height.toLocaleString("en-US")}`).waitFor();
+      assert.match(await page.locator('[data-figure="Nearest deadline"]').innerText(), expected);
+    }
+  }));
+
+test("start with five nodes down without showing Live, explain a lookup in a halt, and repeat it afterwards", async (context) => {
+  const status = await runVireo("network status --directory network");
+  const resumeFirstNodes = pauseNodes(context, /^settlement-[0-4]$/, status);
+  await withPage((await startConsole(context, "network")).url, WIDE_SCREEN, async (page) => {
+    const listBadges = await recordBadges(page);
+    await page.getByText("At risk", { exact: true }).waitFor();
+    assert.ok(!(await listBadges()).includes("Live"), String(await listBadges()));
+
+    const resumeLastNode = pauseNodes(context, /^settlement-5$/, status);
+    await page.getByText("Committee settlement has 10 ready nodes").waitFor();
+    await page.getByText("Halted", { exact: true }).waitFor();
+    const height = (await page.locator("#status").innerText()).match(/Height ([\d,]+)/)?.[1];
+    await submitQuery(page, "999999999");
+    assert.equal(await page.getByRole("alert").innerText(), `Lookup failed: the ledger is halted at height ${height}`);
+    await checkLayout(page, "halted-lookup");
+
+    resumeFirstNodes();
+    resumeLastNode();
+    await page.getByText("no certified block has height 999999999").waitFor();
+    await page.getByText("49 of 49 nodes ready").waitFor();
+  });
+});
+
+test("show no lost quorum at the end of a halt, while the nodes' states are out of date", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    await page.getByText("49 of 49 nodes ready").waitFor();
+    /** @type {Overview} */
+    const overview = await (await page.request.get(`${consoleUrl}api/overview`)).json();
+    for (const node of overview.settlement.nodes.slice(0, 6)) node.state = "unreachable";
+    let json = { ...overview, height: 100, block_age_ms: 9000 };
+    await page.route("**/api/overview", (route) => route.fulfill({ json }));
+    await page.getByText("Halted", { exact: true }).waitFor();
+    for (let count = 0; count < 2; count++) await page.waitForResponse("**/api/overview");
+
+    json = { ...overview, height: 101, block_age_ms: 0 };
+
+    await page.getByText("Height 101").waitFor();
+    assert.equal(await page.locator("#status .badge").innerText(), "Connecting");
+    assert.equal(await page.getByText("Committee settlement").count(), 0);
+  }));
+
+test("explain a lookup while the console is stopped, and repeat it once the console is back", async (context) => {
+  const { server, url } = await startConsole(context, "network");
+  await withPage(url, WIDE_SCREEN, async (page) => {
+    await page.getByText("Live", { exact: true }).waitFor();
+    server.kill();
+    await page.getByText("Console unreachable").waitFor();
+    await submitQuery(page, "1");
+    assert.equal(await page.getByRole("alert").innerText(), "Lookup failed: the console is unreachable");
+    const opacities = await page
+      .locator("main, .explorer, #detail, #figures")
+      .evaluateAll((elements) => elements.map((element) => getComputedStyle(element).opacity));
+    assert.deepEqual(opacities, ["1", "0.45", "1", "1"]);
+    await checkLayout(page, "stopped");
+
+    await startConsole(context, "network", new URL(url).port);
+
+    await page.locator("#detail").getByText("Verified").waitFor();
+  });
+});
+
+test("go back to the previous view after a repeated and after a malformed lookup", () =>
+  withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    for (const query of ["1", "2", "2", "100% wrong"]) await submitQuery(page, query);
+    await page.getByRole("alert").getByText('got "100% wrong"').waitFor();
+    for (const height of [2, 1]) {
+      await page.goBack();
+      assert.equal(page.url(), `${consoleUrl}#block/${height}`);
+      await page.getByRole("link", { name: `Block ${height}`, exact: true }).waitFor();
+    }
   }));

@@ -80,14 +80,29 @@ export async function releaseResources() {
  * @param {TestContext} context
  * @param {string} networkDirectory
  */
-export async function startConsole(context, networkDirectory) {
-  const options = `console --genesis ${networkDirectory}/genesis.json --addresses ${networkDirectory}/addresses.json --listen 127.0.0.1:0`;
+export async function startConsole(context, networkDirectory, port = "0") {
+  const options = `console --genesis ${networkDirectory}/genesis.json --addresses ${networkDirectory}/addresses.json --listen 127.0.0.1:${port}`;
   const server = spawn(executable, options.split(" "), { cwd: directory });
   context.after(() => server.kill("SIGKILL"));
   const url = String(await once(server.stdout, "data"))
     .replace("Console: ", "")
     .trim();
   return { server, url };
+}
+
+/**
+ * Returns a function that lists each text that the header's badge has had since this call.
+ * @param {Page} page
+ */
+export async function recordBadges(page) {
+  const texts = await page.evaluateHandle(() => {
+    const texts = new Set();
+    const addText = () => texts.add(document.querySelector("#status .badge")?.textContent);
+    addText();
+    new MutationObserver(addText).observe(document.body, { childList: true, subtree: true });
+    return texts;
+  });
+  return () => texts.evaluate((texts) => [...texts].filter(Boolean));
 }
 
 /**
