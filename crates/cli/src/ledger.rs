@@ -172,8 +172,13 @@ impl LedgerReader {
     /// Returns the highest certified header among at least 11 nodes, so that no minority can pass off an old one.
     pub async fn read_latest_header(&mut self) -> Result<Header> {
         let query = Query::Records { cursors: Vec::new(), max_record_count: 1, with_counts: true };
-        let request =
-            LedgerRequest::Read(ReadRequest { request_id: 0, min_height: 1, max_wait_ms: 0, query });
+        let request = LedgerRequest::Read(ReadRequest {
+            request_id: 0,
+            min_height: 1,
+            max_wait_ms: 0,
+            query,
+            held_header: None,
+        });
         let mut silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
         let (mut latest, deadline) = (Header::default(), Instant::now() + self.timeout);
         while SETTLEMENT_NODE_COUNT - silent_nodes.len() < SETTLEMENT_QUORUM {

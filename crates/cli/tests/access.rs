@@ -33,7 +33,13 @@ fn create_records_query(stream: Stream) -> Query {
 }
 
 fn create_read(query: Query) -> LedgerRequest {
-    LedgerRequest::Read(ReadRequest { request_id: 0, min_height: 0, max_wait_ms: 30_000, query })
+    LedgerRequest::Read(ReadRequest {
+        request_id: 0,
+        min_height: 0,
+        max_wait_ms: 30_000,
+        query,
+        held_header: None,
+    })
 }
 
 fn contains_bytes(result: &ReadResult, bytes: &[u8; 32]) -> bool {

@@ -177,7 +177,13 @@ async fn request_capability_expiry_ms(test: &TestNetwork) -> (u64, u64) {
         panic!("expected the scope VenueTrades")
     };
     let query = Query::State { keys: Vec::new() };
-    let request = LedgerRequest::Read(ReadRequest { request_id: 0, min_height: 1, max_wait_ms: 0, query });
+    let request = LedgerRequest::Read(ReadRequest {
+        request_id: 0,
+        min_height: 1,
+        max_wait_ms: 0,
+        query,
+        held_header: None,
+    });
     let response = send_request(Envelope::new(settlement_node, &request)).await;
     let Ok(LedgerResponse::Read { result: ReadResult::State(state), .. }) = response.decode() else {
         panic!("expected a state")

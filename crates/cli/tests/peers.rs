@@ -77,6 +77,7 @@ async fn check_flood(network: &Network, node: &NodeEndpoint) {
         min_height: u64::MAX,
         max_wait_ms: u32::MAX,
         query: Query::State { keys },
+        held_header: None,
     };
     let parked_read = Envelope::new(node.key, &LedgerRequest::Read(request.clone()));
     let read = Envelope::new(node.key, &LedgerRequest::Read(ReadRequest { min_height: 1, ..request }));

@@ -4,11 +4,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, SignatureBatch, hash};
 
 use crate::{Configuration, KeySet, NetworkId, Record, compute_record_digests, limits::SETTLEMENT_QUORUM};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
 pub struct Header {
     /// The first block has height 1.
     pub height: u64,
@@ -43,6 +47,30 @@ impl Header {
     pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
         hash("vireo/header", &(network_id, self))
     }
+
+    pub fn compute_id(&self, network_id: &NetworkId) -> HeaderId {
+        HeaderId { height: self.height, digest: self.compute_digest(network_id) }
+    }
+}
+
+/// Names one header, and with it the whole history up to its height.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HeaderId {
+    pub height: u64,
+    pub digest: Digest,
+}
+
+/// Two different headers of one height are certified, which takes more faults than the committee tolerates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "ledger_fork: this node holds header {} at height {}, but the committee has certified {other_digest} there; see docs/recovery.md",
+    .held.digest,
+    .held.height
+)]
+pub struct LedgerFork {
+    pub held: HeaderId,
+    pub other_digest: Digest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

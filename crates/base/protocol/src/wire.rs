@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vireo_crypto::PublicKey;
 
-use crate::Configuration;
+use crate::{Configuration, LedgerFork};
 
 /// Identifies the type of a payload. The numbers are part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -99,6 +99,8 @@ pub struct Outbox {
     pub peer_addresses: Vec<(PublicKey, String)>,
     /// A configuration that the core has newly learned. Its addresses must reach the transport before `envelopes`.
     pub configuration: Option<Arc<Configuration>>,
+    /// The process must stop, and send none of `envelopes`.
+    pub fork: Option<LedgerFork>,
 }
 
 impl Outbox {

@@ -7,13 +7,13 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, LocalOptions},
     sync::mpsc,
-    task::spawn_local,
+    task::{JoinError, spawn_local},
     time::{Instant, sleep_until},
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_metrics::Report;
 use vireo_protocol::{
-    Configuration,
+    Configuration, LedgerFork,
     wire::{Channel, Envelope},
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent, derive_anonymous_key};
@@ -21,6 +21,7 @@ use vireo_transport::{Endpoint, EndpointConfig, TransportEvent, derive_anonymous
 use crate::{
     Core, Effects, Input, Log, MetricsSource, Monitor, NodeConfig, Probe, RecoveredEntries, Role, Status,
     StatusRequest,
+    held_header::HeldHeaderWriter,
     lease::Lease,
     linger::Linger,
     log_thread::{CommandSender, start_log_thread},
@@ -124,6 +125,9 @@ pub fn run_node_with_services<C: Core + 'static>(
             started_at: Instant::now(),
             endpoint: endpoint.clone(),
             changes_file: config.get_changes_file(),
+            held_header: (config.role == Role::Gateway)
+                .then(|| HeldHeaderWriter::start(&config.data_directory, *configuration.get_network_id()))
+                .transpose()?,
             event_receiver,
             completion_receiver,
             probe_receiver: monitor.open_probes(),
@@ -139,10 +143,10 @@ pub fn run_node_with_services<C: Core + 'static>(
             () = termination => Ok(()),
             Err(error) = hold_lease => Err(error),
             Err(error) = run_services(endpoint) => Err(error),
-            Err(error) = &mut driver_task => Err(anyhow!(error).context("the core has panicked")),
+            result = &mut driver_task => Err(describe_exit(result)),
             log_result = &mut log_exit => {
                 log_result?.context("the log has failed")?;
-                return Err(anyhow!("the core has panicked"));
+                return Err(describe_exit(driver_task.await));
             }
         };
         driver_task.abort();
@@ -150,6 +154,10 @@ pub fn run_node_with_services<C: Core + 'static>(
         tracing::info!(name = config.name, "stopped");
         result
     })
+}
+
+fn describe_exit(driver_result: Result<LedgerFork, JoinError>) -> anyhow::Error {
+    driver_result.map_or_else(|error| anyhow!(error).context("the core has panicked"), Into::into)
 }
 
 /// Returns the peers on an order's path from the node with `own_key`, to which it connects before the first order.
@@ -180,6 +188,7 @@ struct Driver<C: Core> {
     started_at: Instant,
     endpoint: Endpoint,
     changes_file: std::path::PathBuf,
+    held_header: Option<HeldHeaderWriter>,
     event_receiver: mpsc::Receiver<TransportEvent>,
     completion_receiver: mpsc::UnboundedReceiver<C::Completion>,
     probe_receiver: mpsc::Receiver<Probe>,
@@ -192,12 +201,18 @@ struct Driver<C: Core> {
 }
 
 impl<C: Core> Driver<C> {
-    async fn run(mut self) {
+    async fn run(mut self) -> LedgerFork {
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
             self.lease.wait_until_held().await;
             self.core.set_fenced(self.lease.is_fenced());
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
+            if let Some((writer, header)) = self.held_header.as_ref().zip(self.core.get_ledger_header()) {
+                writer.record_header(header);
+            }
+            if let Some(fork) = self.effects.outbox.fork {
+                return fork;
+            }
             self.dispatch_effects();
             if !self.undialed_peers.is_empty() && self.core.is_ready() {
                 self.undialed_peers
@@ -267,7 +282,7 @@ impl<C: Core> Driver<C> {
             Input::Message(envelope) if envelope.channel == Channel::Status => {
                 if envelope.decode::<StatusRequest>().is_ok() {
                     let height = self.core.get_ledger_header().map(|header| header.height);
-                    let status = Status { is_ready: self.core.is_ready(), height };
+                    let status = Status { is_ready: self.core.is_ready(), height, abstention: None };
                     self.endpoint.send(Envelope::new(envelope.peer, &status));
                 }
             }

@@ -8,6 +8,7 @@ mod driver;
 mod fetch_epoch;
 mod files;
 mod format_version;
+mod held_header;
 mod http;
 mod lease;
 mod linger;
@@ -31,6 +32,7 @@ pub use driver::{NodeContext, run_node, run_node_with_services};
 pub use fetch_epoch::fetch_epoch;
 pub use files::*;
 pub use format_version::FormatVersion;
+pub use held_header::read_held_header;
 pub use http::HttpServer;
 pub use lease::{LeaseRequest, LeaseResponse, LeaseTable};
 pub use log::{
@@ -46,6 +48,6 @@ pub use register::{
     REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterStore, RegisterValue, Registers, TimeProbe,
     get_max_register_bytes,
 };
-pub use status::{Status, StatusRequest};
+pub use status::{Abstention, Status, StatusRequest};
 pub use sync_throttle::{SyncThrottle, install_sync_throttle, reserve_sync_delay};
 pub use workers::{Workers, lower_thread_priority};

@@ -16,6 +16,14 @@ pub struct Status {
     pub is_ready: bool,
     /// The highest certified height that the node holds. Outside the settlement committee it trails by seconds.
     pub height: Option<u64>,
+    pub abstention: Option<Abstention>,
+}
+
+/// Why a settlement node that runs does not vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Abstention {
+    /// Its disk is restored, wiped or rolled back. It votes again once the other nodes finalize a block without it.
+    LostVotes,
 }
 
 impl Message for Status {

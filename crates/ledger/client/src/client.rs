@@ -8,7 +8,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    Configuration, EncodedSubmission, Header, Receipt, Stream,
+    CertifiedHeader, Configuration, EncodedSubmission, Header, HeaderId, LedgerFork, Receipt, Stream,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadAttempt, ReadCapability, ReadPacer,
@@ -161,6 +161,8 @@ pub struct LedgerClient {
     tasks: BTreeMap<Purpose, Task>,
     sent_requests: BTreeMap<u64, SentRequest>,
     next_id: u64,
+    /// Once it is set, the client delivers nothing more.
+    fork: Option<LedgerFork>,
 }
 
 impl LedgerClient {
@@ -186,6 +188,7 @@ impl LedgerClient {
             quorum_read: None,
             tasks: BTreeMap::new(),
             sent_requests: BTreeMap::new(),
+            fork: None,
         };
         client.quorum_read = Some(QuorumRead::new(client.allocate_id()));
         client
@@ -196,6 +199,11 @@ impl LedgerClient {
     pub fn use_anonymous_key(&mut self) {
         self.capabilities = Capabilities::default();
         self.request_channel = Channel::AnonymousLedgerRequest;
+    }
+
+    /// Reads only from a chain that has `header`, which an earlier process has verified.
+    pub fn require_header(&mut self, header: HeaderId) {
+        self.verifier.hold_header(header);
     }
 
     /// Adds the rights of a capability for the client's transport key. That key's own rights need none.
@@ -249,7 +257,7 @@ impl LedgerClient {
     /// the responses from its own messages, and verifies them.
     pub fn broadcast_query(&mut self, query: Query, outbox: &mut Outbox) -> u64 {
         let (request_id, min_height) = (self.allocate_id(), self.verifier.get_height());
-        let request = ReadRequest { request_id, min_height, max_wait_ms: self.options.max_wait_ms, query };
+        let request = self.create_request(request_id, min_height, query);
         self.requests.broadcast(self.verifier.configuration.settlement_nodes, &LedgerRequest::Read(request));
         self.flush_requests(outbox);
         request_id
@@ -321,13 +329,17 @@ impl LedgerClient {
         response: LedgerResponse,
     ) -> Vec<LedgerUpdate> {
         let mut updates = Vec::new();
-        let Some(node_index) = self.find_node(peer) else { return updates };
+        let Some(node_index) = self.find_node(peer).filter(|_| self.fork.is_none()) else { return updates };
         match response {
             LedgerResponse::Submitted { digest, status } => {
                 let outcome = self.submissions.handle_status(node_index, digest, status);
                 updates.extend(outcome.map(|outcome| LedgerUpdate::Submission { digest, outcome }));
             }
-            LedgerResponse::Read { request_id, result } => {
+            LedgerResponse::Read { request_id, mut result } => {
+                if let ReadResult::Fork(certificate) = &result {
+                    self.handle_fork(node_index, request_id, certificate);
+                    result = ReadResult::Unavailable;
+                }
                 if result == ReadResult::Unauthorized {
                     self.capabilities.reset_node(node_index);
                 }
@@ -369,7 +381,8 @@ impl LedgerClient {
 
     /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
     pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
-        if self.get_next_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
+        outbox.fork = outbox.fork.or(self.fork);
+        if self.fork.is_some() || self.get_next_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
             return Vec::new();
         }
         if std::mem::take(&mut self.is_configuration_new) {
@@ -390,7 +403,8 @@ impl LedgerClient {
             .map(|digest| LedgerUpdate::Submission { digest, outcome: outcome.clone() })
             .collect();
         if let Some(quorum_read) = &mut self.quorum_read {
-            quorum_read.advance(now_ms, &self.verifier.configuration.settlement_nodes, &mut self.requests);
+            let nodes = &self.verifier.configuration.settlement_nodes;
+            quorum_read.advance(now_ms, nodes, self.verifier.get_held_header(), &mut self.requests);
         }
         let due_tasks = self.tasks.iter().filter(|(_, task)| task.due_ms <= now_ms);
         for purpose in due_tasks.map(|(purpose, _)| *purpose).collect::<Vec<_>>() {
@@ -515,19 +529,15 @@ impl LedgerClient {
         let request_id = self.allocate_id();
         let polled_index = self.tasks.get(&Purpose::Poll).map(|poll| poll.node_index);
         let task = self.tasks.get_mut(&purpose).expect("the caller found or added the task");
-        let (pacer, max_wait_ms) = (&mut self.pacers[purpose.get_pacer_index()], self.options.max_wait_ms);
+        let pacer = &mut self.pacers[purpose.get_pacer_index()];
         if let Some(Read { query, answered_heights: Some(_), .. }) = &task.read {
             // With 0, a node waits for the certificate of each header that it has signed.
             let min_height = if matches!(query, Query::State { .. }) { 0 } else { 1 };
             let (query, attempt) = (query.clone(), pacer.start_attempt(now_ms, 0));
             task.due_ms = attempt.get_deadline_ms();
             for node_index in 0..SETTLEMENT_NODE_COUNT {
-                let request = ReadRequest {
-                    request_id: self.allocate_id(),
-                    min_height,
-                    max_wait_ms,
-                    query: query.clone(),
-                };
+                let request_id = self.allocate_id();
+                let request = self.create_request(request_id, min_height, query.clone());
                 self.send_attempt(purpose, ReadAttempt { node_index, ..attempt }, request);
             }
             return;
@@ -557,8 +567,27 @@ impl LedgerClient {
         let attempt = pacer.start_attempt(now_ms, task.node_index);
         let query = attempt.limit_query(query);
         task.due_ms = attempt.get_deadline_ms();
-        let request = ReadRequest { request_id, min_height: self.verifier.get_height(), max_wait_ms, query };
+        let request = self.create_request(request_id, self.verifier.get_height(), query);
         self.send_attempt(purpose, attempt, request);
+    }
+
+    fn create_request(&self, request_id: u64, min_height: u64, query: Query) -> ReadRequest {
+        let (max_wait_ms, held_header) = (self.options.max_wait_ms, self.verifier.get_held_header());
+        ReadRequest { request_id, min_height, max_wait_ms, query, held_header }
+    }
+
+    fn handle_fork(&mut self, node_index: usize, request_id: u64, certificate: &CertifiedHeader) {
+        let sent_header = self.sent_requests.get(&request_id).and_then(|sent| sent.request.held_header);
+        let Some(held) = sent_header.or(self.verifier.get_held_header()) else { return };
+        match self.verifier.verify_fork(held, certificate) {
+            Ok(fork) => self.fork = Some(fork),
+            Err(ResponseError::UnknownChange) => {
+                self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
+            }
+            Err(error) => {
+                tracing::warn!(node_index, %error, "a settlement node returned an invalid proof of a fork")
+            }
+        }
     }
 
     fn send_attempt(&mut self, purpose: Purpose, attempt: ReadAttempt, request: ReadRequest) {
@@ -600,7 +629,7 @@ impl LedgerClient {
             return;
         }
         let sent = self.sent_requests.remove(&request_id).expect("the request was just found");
-        let ReadRequest { min_height, max_wait_ms, ref query, .. } = sent.request;
+        let ReadRequest { min_height, max_wait_ms, ref query, held_header, .. } = sent.request;
         if let Some(state) = result.find_state()
             && let Err(error) =
                 self.verifier.check_state(now_ms, query.list_state_keys().len(), min_height, state)
@@ -615,7 +644,8 @@ impl LedgerClient {
             task.due_ms = now_ms + sent.attempt.timeout_ms;
         }
         let (min_height, query) = (assertion.height, Query::Confirm(Box::new(assertion)));
-        let request = ReadRequest { request_id: self.allocate_id(), min_height, max_wait_ms, query };
+        let request =
+            ReadRequest { request_id: self.allocate_id(), min_height, max_wait_ms, query, held_header };
         let expiry_ms = now_ms + self.compute_read_timeout_ms(sent.purpose);
         let nodes = &self.verifier.configuration.settlement_nodes;
         self.confirmations.start_confirmation(

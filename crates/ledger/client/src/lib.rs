@@ -3,7 +3,8 @@
 //! [`LedgerClient`] is a synchronous component for a core to embed. It trusts no single settlement node: it
 //! verifies every certificate, has six nodes agree on whatever comes without a proof, never accepts state older than
 //! a header that it holds, and regularly asks another node for record counts, which exposes a node that lags or omits
-//! records.
+//! records. Each read names the highest header that it holds, and a node of another history answers with the proof of
+//! the fork, which ends the process.
 
 mod capabilities;
 mod client;

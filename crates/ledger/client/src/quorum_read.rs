@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
+    HeaderId,
     limits::SETTLEMENT_QUORUM,
     rpc::{LedgerRequest, Query, ReadRequest},
     wire::Outbox,
@@ -30,14 +31,25 @@ impl QuorumRead {
     }
 
     /// Asks each node that has not answered, if that is due.
-    pub fn advance(&mut self, now_ms: u64, nodes: &[PublicKey], outbox: &mut Outbox) {
+    pub fn advance(
+        &mut self,
+        now_ms: u64,
+        nodes: &[PublicKey],
+        held_header: Option<HeaderId>,
+        outbox: &mut Outbox,
+    ) {
         if now_ms < self.resend_ms {
             return;
         }
         self.resend_ms = now_ms + RESEND_INTERVAL_MS;
         let query = Query::Records { cursors: Vec::new(), max_record_count: 0, with_counts: true };
-        let request =
-            ReadRequest { request_id: self.request_id, min_height: 0, max_wait_ms: MAX_WAIT_MS, query };
+        let request = ReadRequest {
+            request_id: self.request_id,
+            min_height: 0,
+            max_wait_ms: MAX_WAIT_MS,
+            query,
+            held_header,
+        };
         let recipients = nodes.iter().enumerate().filter(|(index, _)| !self.responders.contains(index));
         outbox.broadcast(recipients.map(|(_, node)| *node), &LedgerRequest::Read(request));
     }

@@ -7,8 +7,8 @@ use std::{
 
 use rand::rngs::ChaCha12Rng;
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, QuorumError, Receipt, ReceiptError,
-    Stream, compute_record_digests,
+    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, HeaderId, LedgerFork, QuorumError,
+    Receipt, ReceiptError, Stream, compute_record_digests,
     limits::MAX_CHANGES_PER_RESPONSE,
     rpc::{BlockRecords, Cursor, Query, ReadResult, StateValues},
 };
@@ -41,11 +41,13 @@ pub(crate) struct Verifier {
     cached_certificates: VecDeque<Arc<CertifiedHeader>>,
     /// The highest verified header, and the local time at which it arrived.
     latest: Option<(Header, u64)>,
+    /// The highest header that this process or an earlier one has verified.
+    held_header: Option<HeaderId>,
 }
 
 impl Verifier {
     pub fn new(configuration: Arc<Configuration>, rng: ChaCha12Rng) -> Self {
-        Self { configuration, rng, cached_certificates: VecDeque::new(), latest: None }
+        Self { configuration, rng, cached_certificates: VecDeque::new(), latest: None, held_header: None }
     }
 
     pub fn get_latest(&self) -> Option<&(Header, u64)> {
@@ -54,6 +56,31 @@ impl Verifier {
 
     pub fn get_height(&self) -> u64 {
         self.latest.map_or(0, |(header, _)| header.height)
+    }
+
+    pub fn get_held_header(&self) -> Option<HeaderId> {
+        self.held_header
+    }
+
+    pub fn hold_header(&mut self, header: HeaderId) {
+        if self.held_header.is_none_or(|held| held.height < header.height) {
+            self.held_header = Some(header);
+        }
+    }
+
+    /// Checks that `certificate` is valid, and is for another header than `held` at the same height.
+    pub fn verify_fork(
+        &mut self,
+        held: HeaderId,
+        certificate: &CertifiedHeader,
+    ) -> Result<LedgerFork, ResponseError> {
+        let other = certificate.header.compute_id(self.configuration.get_network_id());
+        if other.height != held.height || other == held {
+            return Err(ResponseError::Mismatch);
+        }
+        self.check_changes_known(&certificate.header)?;
+        certificate.verify(&self.configuration, &mut self.rng)?;
+        Ok(LedgerFork { held, other_digest: other.digest })
     }
 
     /// Returns the receipts, and the positions of the withheld records.
@@ -181,6 +208,7 @@ impl Verifier {
     pub fn record_header(&mut self, now_ms: u64, header: Header) {
         if header.height > self.get_height() {
             self.latest = Some((header, now_ms));
+            self.hold_header(header.compute_id(self.configuration.get_network_id()));
         }
     }
 }

@@ -150,7 +150,7 @@ mod tests {
             (true, 8, NodeState::Ready, 1_000),
             (true, u64::MAX, NodeState::Ready, 0),
         ] {
-            reports.record_answer(&key, Status { is_ready, height: Some(height) });
+            reports.record_answer(&key, Status { is_ready, height: Some(height), abstention: None });
             let health = reports.get_health(key, &ledger);
             assert_eq!((health.state, health.lag_ms), (expected_state, Some(expected_lag_ms)));
         }

@@ -11,6 +11,10 @@
 //! *Without such a finalization.* If 6 or more nodes restart, none can form until they vote. A node then votes from
 //! its journal, unless a peer shows a vote of this node that the journal lacks. In that case it abstains until
 //! the others finalize past the bound, and counts among the 5 faults meanwhile.
+//!
+//! *After a restore.* A backup holds no votes, and after a restore of all nodes no peer could show one. So `backup
+//! restore` records the loss on the disk. A node that knows of lost votes does not report, since its report would
+//! understate the bound.
 
 use std::collections::BTreeSet;
 
@@ -92,6 +96,10 @@ impl HoldBack {
 
     pub fn has_lost_vote(&self) -> bool {
         self.has_lost_vote
+    }
+
+    pub fn record_lost_vote(&mut self) {
+        self.has_lost_vote = true;
     }
 
     pub fn add_report(&mut self, now_ms: u64, peer: NodeIndex, report: VerifiedReport) {

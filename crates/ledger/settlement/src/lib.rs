@@ -32,7 +32,9 @@ pub use history::{
 };
 pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
-pub use node::{PENDING_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until};
+pub use node::{
+    LostVotesMarker, PENDING_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until,
+};
 pub use node_set::NodeIndex;
 pub use replica::{
     BLOCK_INTERVAL_MS, BlockLogCommand, Command, Effects, IDLE_BLOCK_INTERVAL_MS, Input, Job,

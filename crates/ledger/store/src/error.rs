@@ -3,7 +3,7 @@
 use std::{io, path::PathBuf};
 
 use vireo_ledger_rules::LedgerError;
-use vireo_protocol::NetworkId;
+use vireo_protocol::{LedgerFork, NetworkId};
 use vireo_runtime::{FileError, LogError};
 
 /// After an error from a method of [`crate::Store`], the node must stop.
@@ -27,6 +27,8 @@ pub enum StoreError {
     OutOfOrder { height: u64, local_height: u64 },
     #[error("the local state contradicts the block at height {height}: {cause}")]
     Diverged { height: u64, cause: &'static str },
+    #[error(transparent)]
+    Fork(#[from] LedgerFork),
     #[error("cannot import a snapshot into {path}, which already holds a store")]
     AlreadyExists { path: PathBuf },
     /// The fault is the sender's. The import must be discarded, and may start again from another peer.

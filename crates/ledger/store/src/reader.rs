@@ -42,10 +42,15 @@ impl StoreReader {
 
     /// Returns the header of [`Self::read_block`], without decoding the records.
     pub fn read_header(&self, height: u64) -> Result<Option<Header>> {
+        Ok(self.read_certificate(height)?.map(|certificate| certificate.header))
+    }
+
+    pub fn read_certificate(&self, height: u64) -> Result<Option<Arc<CertifiedHeader>>> {
         if let Some(block) = self.shared.history.read().get_recent_block(height) {
-            return Ok(Some(block.certificate.header));
+            return Ok(Some(block.certificate.clone()));
         }
-        Ok(self.read_entries(height)?.map(|(certificate, _)| certificate.header))
+        let snapshot_certificate = self.get_certificate().filter(|latest| latest.header.height == height);
+        Ok(self.read_entries(height)?.map(|(certificate, _)| Arc::new(certificate)).or(snapshot_certificate))
     }
 
     /// Returns the lowest certified height that is yet to be backfilled, if there is one.

@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use vireo_ledger_rules::{BlockInput, ExecutedBlock};
-use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, wire::encode};
+use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, LedgerFork, wire::encode};
 use vireo_runtime::{DirectoryLock, Log, LogOptions, LogPosition, LogReader, lock_directory};
 
 use crate::{
@@ -157,7 +157,14 @@ impl Store {
         }
         let lowest_header = self.writer.list_uncertified_headers().next();
         let local_header = lowest_header.filter(|local_header| local_header.height == height);
-        if local_header.ok_or(StoreError::OutOfOrder { height, local_height })? != header {
+        let local_header = local_header.ok_or(StoreError::OutOfOrder { height, local_height })?;
+        if (local_header.parent, local_header.block_digest) != (header.parent, header.block_digest) {
+            let network_id = self.writer.ledger.get_configuration().get_network_id();
+            let (held, other_digest) =
+                (local_header.compute_id(network_id), header.compute_digest(network_id));
+            return Err(LedgerFork { held, other_digest }.into());
+        }
+        if local_header != header {
             return Err(StoreError::Diverged {
                 height,
                 cause: "the certified header differs from the executed one",
@@ -175,6 +182,7 @@ impl Store {
             return Err(StoreError::OutOfOrder { height: header.height, local_height });
         }
         if header.height > self.get_executed_header().height {
+            self.check_parent(&header)?;
             let record_tree = self.writer.ledger.apply_block(block)?;
             self.append_block(ExecutedBlock {
                 header,
@@ -207,6 +215,16 @@ impl Store {
         batch.set_sorted_rows(crate::tables::Table::Nullifiers, rows);
         self.writer.ledger.get_storage_mut().reset_filter();
         self.writer.shared.tables.write_batch(batch)
+    }
+
+    /// `header` is certified, and has the height after the last executed block.
+    fn check_parent(&self, header: &Header) -> Result<(), LedgerFork> {
+        let held =
+            self.get_executed_header().compute_id(self.writer.ledger.get_configuration().get_network_id());
+        if held.height == 0 || held.digest == header.parent {
+            return Ok(());
+        }
+        Err(LedgerFork { held, other_digest: header.parent })
     }
 
     fn append_block(&mut self, executed: ExecutedBlock) -> Result<()> {

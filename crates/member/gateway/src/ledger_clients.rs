@@ -97,6 +97,10 @@ impl LedgerClients {
         self.held_complete = None;
     }
 
+    pub fn require_header(&mut self, header: vireo_protocol::HeaderId) {
+        self.members.require_header(header);
+    }
+
     pub fn subscribe_to_changes(&mut self) {
         self.members.subscribe_to_changes();
     }

@@ -90,6 +90,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
         let anonymous_key = derive_anonymous_key(&node.secret).get_public_key();
         let core = GatewayCore::new(node, market.clone(), members)?
             .with_anonymous_key(anonymous_key)
+            .with_held_header(vireo_runtime::read_held_header(&config.data_directory)?)
             .with_host_clock(|_| SystemClock.get_unix_time_ms())
             .with_presence(presence)
             .with_ledger_clock(ledger_clock.clone())

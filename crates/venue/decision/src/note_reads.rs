@@ -143,8 +143,13 @@ impl NoteReads {
     /// Sends the due requests, which only a node at `min_height` or above answers.
     pub fn send_requests(&mut self, now_ms: u64, nodes: &[PublicKey], min_height: u64, outbox: &mut Outbox) {
         let mut send_query = |request_id, nodes: &[PublicKey], note_ids| {
-            let request =
-                ReadRequest { request_id, min_height, max_wait_ms: 0, query: Query::Notes(note_ids) };
+            let request = ReadRequest {
+                request_id,
+                min_height,
+                max_wait_ms: 0,
+                query: Query::Notes(note_ids),
+                held_header: None,
+            };
             outbox.broadcast(nodes.iter().copied(), &LedgerRequest::Read(request));
         };
         self.lookups.retain(|_, lookup| now_ms - lookup.started_ms < self.retention_ms);

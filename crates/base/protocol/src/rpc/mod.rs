@@ -16,7 +16,7 @@ use vireo_crypto::Digest;
 
 pub use self::{assertion::*, capability::*, collision::*, holding::*, pacer::*, public::*};
 use crate::{
-    CertifiedBlock, CertifiedHeader, EncodedSubmission, Nullifier, ProvedRecord, Receipt, StateKey,
+    CertifiedBlock, CertifiedHeader, EncodedSubmission, HeaderId, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
     limits::MAX_SUBMISSION_BYTES,
     wire::{Channel, Message},
@@ -48,6 +48,8 @@ pub struct ReadRequest {
     /// How long the node may wait for `min_height`, or for something to return.
     pub max_wait_ms: u32,
     pub query: Query,
+    /// A certified header that the reader holds. A node whose chain has another one answers [`ReadResult::Fork`].
+    pub held_header: Option<HeaderId>,
 }
 
 impl ReadRequest {
@@ -57,6 +59,7 @@ impl ReadRequest {
         if self.min_height == 0 && !matches!(self.query, Query::Blocks { .. } | Query::BlockPage { .. }) {
             self.min_height = executed_height;
         }
+        self.min_height = self.min_height.max(self.held_header.map_or(0, |held| held.height));
     }
 }
 
@@ -264,6 +267,8 @@ pub enum ReadResult {
     Notes(Vec<bool>),
     /// Unproven: `false` counts only from six nodes.
     Collision(bool),
+    /// The node's certificate at the height of [`ReadRequest::held_header`], which is for another header.
+    Fork(CertifiedHeader),
 }
 
 impl ReadResult {

@@ -95,7 +95,13 @@ fn keep_the_encoding_of_blocks_and_reads() {
         Query::Blocks { first_height: 4 },
     ];
     let reads = queries.map(|query| {
-        LedgerRequest::Read(ReadRequest { request_id: 1, min_height: 2, max_wait_ms: 3, query })
+        LedgerRequest::Read(ReadRequest {
+            request_id: 1,
+            min_height: 2,
+            max_wait_ms: 3,
+            query,
+            held_header: None,
+        })
     });
     let results = [
         ReadResult::Records { blocks, counts: Some(state.clone()) },
@@ -119,7 +125,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
     ];
     expect![[r#"
         32 0a39fa438972d000
-        108 aa0b6754a4ab08f1
+        111 52f7cca9b1d1b11a
         5415 44021f2075e8b7f4
         107 130d3cb63eee8e73
     "#]]

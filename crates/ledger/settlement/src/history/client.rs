@@ -156,6 +156,7 @@ impl HistoryClient {
             min_height: 1,
             max_wait_ms: 0,
             query: Query::State { keys: Vec::new() },
+            held_header: None,
         };
         for request in [LedgerRequest::Authorize(vec![capability]), LedgerRequest::Read(read)] {
             keys.iter().for_each(|&key| self.endpoint.send(Envelope::new(key, &request)));

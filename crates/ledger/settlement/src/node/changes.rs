@@ -196,7 +196,10 @@ pub(super) async fn stand_by(
                 &LedgerResponse::from_changes(&configuration, change_count),
             ));
         } else if let Ok(StatusRequest) = envelope.decode() {
-            endpoint.send(Envelope::new(envelope.peer, &Status { is_ready: false, height: None }));
+            endpoint.send(Envelope::new(
+                envelope.peer,
+                &Status { is_ready: false, height: None, abstention: None },
+            ));
         } else if configuration.settlement_nodes.contains(&envelope.peer)
             && let Ok(LedgerResponse::Changes { receipts, change_count }) = envelope.decode()
         {

@@ -4,6 +4,7 @@
 //! Everything else that can block has a thread of its own: the store, the two logs, the parsing of large submissions,
 //! and the reads of clients and of lagging peers.
 
+mod abstention;
 mod access;
 mod block_log;
 mod certificate_relay;
@@ -37,13 +38,15 @@ use std::{
 
 use anyhow::Context as _;
 use commonware_runtime::Supervisor as _;
+use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Configuration;
-use vireo_runtime::{Addresses, Monitor, NodeConfig, WallClock};
+use vireo_runtime::{Abstention, Addresses, Monitor, NodeConfig, WallClock};
 use vireo_store::StoreReader;
 use vireo_transport::{Endpoint, EndpointConfig};
 
+pub use self::abstention::LostVotesMarker;
 pub use self::epochs::{run_settlement_node, run_settlement_node_until};
 pub(crate) use self::submission_log::PendingProofs;
 pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
@@ -92,6 +95,8 @@ struct Shared {
     serving: OnceLock<()>,
     /// Set once Simplex runs.
     voting: OnceLock<()>,
+    /// Why the node does not vote, if only other nodes or a recovery can change that.
+    abstention: Mutex<Option<Abstention>>,
     participation: Participation,
     clock_steps: Arc<ClockStepFilter>,
     ingress_refusals: metrics::IngressRefusals,
@@ -127,6 +132,7 @@ struct Node<'a> {
     changes_file: PathBuf,
     register_directory: PathBuf,
     lease_file: PathBuf,
+    lost_votes: LostVotesMarker,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -188,6 +194,7 @@ impl<'a> Node<'a> {
             changes_file: config.get_changes_file(),
             register_directory: directory.join("registers"),
             lease_file: directory.join("lease-holders"),
+            lost_votes: LostVotesMarker::new(directory),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -254,6 +261,7 @@ impl<'a> Node<'a> {
             view_timer: Arc::default(),
             serving: OnceLock::new(),
             voting: OnceLock::new(),
+            abstention: Mutex::new(self.lost_votes.exists().then_some(Abstention::LostVotes)),
             participation: Participation::default(),
             clock_steps: self.clock_steps,
             ingress_refusals: Default::default(),
@@ -306,7 +314,7 @@ impl<'a> Node<'a> {
         let driver_task =
             replica_runtime.spawn(driver.run(event_receiver, network_input_receiver, monitor.open_probes()));
         let run_consensus = async {
-            startup::wait_for_permission(&shared, journal, vote_report_receiver).await;
+            startup::wait_for_permission(&shared, journal, &self.lost_votes, vote_report_receiver).await?;
             shared.voting.get_or_init(|| ());
             history.notify_caught_up();
             network

@@ -268,9 +268,17 @@ impl ParkedReads {
         Ok(())
     }
 
-    fn answer_query(&mut self, query: &Query) -> anyhow::Result<Option<ReadResult>> {
+    fn answer_request(&mut self, request: &ReadRequest) -> anyhow::Result<Option<ReadResult>> {
         let Shared { store_reader, configuration, signing_key, .. } = &*self.shared;
-        Ok(match query {
+        if let Some(held) = request.held_header {
+            let Some(certificate) = store_reader.read_certificate(held.height)? else {
+                return Ok(Some(ReadResult::Unavailable));
+            };
+            if certificate.header.compute_id(configuration.get_network_id()) != held {
+                return Ok(Some(ReadResult::Fork(Arc::unwrap_or_clone(certificate))));
+            }
+        }
+        Ok(match &request.query {
             Query::Holdings(query) => Some(self.attestor.attest_holdings(
                 store_reader,
                 configuration.get_network_id(),
@@ -283,7 +291,7 @@ impl ParkedReads {
 
     fn answer_or_park(&mut self, deadline: Instant, read: Read) -> anyhow::Result<()> {
         if self.shared.get_certified_height() >= read.request.min_height
-            && let Some(result) = self.answer_query(&read.request.query)?
+            && let Some(result) = self.answer_request(&read.request)?
         {
             read.send_result(&self.shared, result);
         } else if self.counts.get(&read.reader) == Some(&MAX_PARKED_PER_READER)

@@ -10,7 +10,7 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
-use vireo_runtime::{LeaseTable, RegisterStore, Status, StatusRequest, WallClock};
+use vireo_runtime::{Abstention, LeaseTable, RegisterStore, Status, StatusRequest, WallClock};
 use vireo_transport::TransportEvent;
 
 use super::{
@@ -69,8 +69,11 @@ impl Router {
         match (envelope.channel, peer) {
             (Channel::Status, _) => {
                 envelope.decode::<StatusRequest>()?;
-                let status =
-                    Status { is_ready: shared.is_ready(), height: Some(shared.get_certified_height()) };
+                let status = Status {
+                    is_ready: shared.is_ready(),
+                    height: Some(shared.get_certified_height()),
+                    abstention: *shared.abstention.lock(),
+                };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }
             (Channel::Register, _) => {
@@ -117,6 +120,8 @@ impl Router {
                 {
                     request_changes(&shared.endpoint, &shared.latest.get_configuration(), envelope.peer);
                 }
+                PeerMessage::GetVoteReport { .. }
+                    if *shared.abstention.lock() == Some(Abstention::LostVotes) => {}
                 PeerMessage::GetVoteReport { nonce, .. } => {
                     let report = shared.vote_registry.create_report(
                         peer,

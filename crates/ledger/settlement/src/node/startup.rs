@@ -13,9 +13,10 @@ use tokio::{
 };
 use vireo_crypto::Digest;
 use vireo_protocol::wire::Envelope;
+use vireo_runtime::Abstention;
 
 use super::{
-    Shared,
+    LostVotesMarker, Shared,
     consensus::{
         BlockDigest, Certificate, Committee, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
         create_page_cache,
@@ -79,13 +80,20 @@ pub(super) async fn read_journal(
 pub(super) async fn wait_for_permission(
     shared: &Shared,
     journal: JournalSummary,
+    lost_votes: &LostVotesMarker,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
-) {
+) -> anyhow::Result<()> {
     let epoch = shared.configuration.get_current_epoch();
     let nonce = Digest(rand::random());
     let started_at = Instant::now();
     let get_now_ms = || started_at.elapsed().as_millis() as u64;
     let mut hold_back = HoldBack::new(journal);
+    if lost_votes.exists() {
+        tracing::warn!(
+            "the disk may lack votes of this node; abstaining until the other nodes finalize a block"
+        );
+        hold_back.record_lost_vote();
+    }
     let mut request_timer = tokio::time::interval(REPORT_REQUEST_INTERVAL);
     request_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -103,6 +111,8 @@ pub(super) async fn wait_for_permission(
                 }
                 if hold_back.has_lost_vote() && !had_lost_vote {
                     tracing::warn!(peer, "the disk lacks a vote of this node; abstaining from every view that it could have reached");
+                    lost_votes.create()?;
+                    *shared.abstention.lock() = Some(Abstention::LostVotes);
                 }
             }
         }
@@ -115,7 +125,10 @@ pub(super) async fn wait_for_permission(
             shared.serving.get_or_init(|| tracing::info!(certified_height, "caught up; serving clients"));
         }
         if permission == Permission::Vote {
-            return tracing::info!(certified_height, elapsed_ms = get_now_ms(), "joining consensus");
+            lost_votes.remove()?;
+            *shared.abstention.lock() = None;
+            tracing::info!(certified_height, elapsed_ms = get_now_ms(), "joining consensus");
+            return Ok(());
         }
     }
 }

@@ -274,7 +274,13 @@ impl Replica {
         {
             tracing::debug!(request.peer, request.first_height, "requesting certified blocks");
             let query = request.attempt.limit_query(Query::Blocks { first_height: request.first_height });
-            let read = ReadRequest { request_id: request.request_id, min_height: 0, max_wait_ms: 0, query };
+            let read = ReadRequest {
+                request_id: request.request_id,
+                min_height: 0,
+                max_wait_ms: 0,
+                query,
+                held_header: None,
+            };
             effects
                 .outbox
                 .send(self.configuration.settlement_nodes[request.peer], &LedgerRequest::Read(read));

@@ -437,8 +437,13 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
         self.retry_until(|network| {
             network.next_request_id += 1;
             let expected_id = network.next_request_id;
-            let request =
-                ReadRequest { request_id: expected_id, min_height, max_wait_ms, query: query.clone() };
+            let request = ReadRequest {
+                request_id: expected_id,
+                min_height,
+                max_wait_ms,
+                query: query.clone(),
+                held_header: None,
+            };
             network.send_message(index, &LedgerRequest::Read(request));
             network.receive_response(|_, response| match response {
                 LedgerResponse::Read { request_id, result } if request_id == expected_id => Some(result),

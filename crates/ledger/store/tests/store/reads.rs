@@ -80,7 +80,9 @@ fn refuse_certificates_and_blocks_that_do_not_fit() {
         |model: &Model, height| store.add_certificate(model.get_block(height).certificate.clone());
     assert!(matches!(add_certificate(&model, 1), Err(StoreError::OutOfOrder { height: 1, local_height: 0 })));
     model.advance_store(&mut store, 1);
-    assert!(matches!(store.apply_block(other_model.get_block(2)), Err(StoreError::OutOfOrder { .. })));
+    assert!(
+        matches!(store.apply_block(other_model.get_block(2)), Err(StoreError::Fork(fork)) if fork.held.height == 1)
+    );
     model.execute_next_block(&mut store);
     store.apply_block(model.get_block(1)).unwrap();
     assert!(matches!(
@@ -89,7 +91,7 @@ fn refuse_certificates_and_blocks_that_do_not_fit() {
     ));
     assert!(matches!(
         store.apply_block(other_model.get_block(2)),
-        Err(StoreError::Diverged { height: 2, .. })
+        Err(StoreError::Fork(fork)) if fork.held.height == 2
     ));
     assert_eq!((store.get_executed_header().height, store.get_certified_height()), (2, 1));
 }

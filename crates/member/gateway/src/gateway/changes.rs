@@ -90,6 +90,12 @@ impl GatewayCore {
         self.distributions.max_history_byte_count = Some(max_byte_count);
     }
 
+    /// Follows only a ledger that has `held_header`, which an earlier process has saved.
+    pub(crate) fn with_held_header(mut self, held_header: Option<vireo_protocol::HeaderId>) -> Self {
+        held_header.into_iter().for_each(|header| self.context.ledger.require_header(header));
+        self
+    }
+
     /// Returns whether `market` lists a member at this gateway that it does not host.
     pub fn lacks_member(&self, market: &Market) -> bool {
         let accounts = &self.context.accounts;

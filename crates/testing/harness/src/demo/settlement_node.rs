@@ -64,7 +64,8 @@ impl SettlementNode {
             let cursors = vec![Cursor { stream: Stream::Account(account), sequence }];
             let query =
                 Query::Records { cursors, max_record_count: MAX_RECORDS_PER_READ, with_counts: false };
-            let request = ReadRequest { request_id, min_height: 0, max_wait_ms: MAX_WAIT_MS, query };
+            let request =
+                ReadRequest { request_id, min_height: 0, max_wait_ms: MAX_WAIT_MS, query, held_header: None };
             self.endpoint
                 .send(Envelope::new(self.key, &LedgerRequest::Authorize(vec![self.capability.clone()])));
             self.endpoint.send(Envelope::new(self.key, &LedgerRequest::Read(request)));

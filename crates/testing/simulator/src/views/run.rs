@@ -225,8 +225,13 @@ impl Run<'_> {
                 .observers
                 .iter()
                 .filter(|key| !is_about_notes || !get_name(key).starts_with("decision-"));
-            let request =
-                LedgerRequest::Read(ReadRequest { request_id, min_height: 1, max_wait_ms: 0, query });
+            let request = LedgerRequest::Read(ReadRequest {
+                request_id,
+                min_height: 1,
+                max_wait_ms: 0,
+                query,
+                held_header: None,
+            });
             let envelope = Envelope::new(DIRECTORY.configuration.settlement_nodes[1], &request);
             messages.extend(readers.map(|key| (*key, envelope.clone())));
         }
