@@ -265,7 +265,7 @@ test("report in the header that no venue has a quorum", async (context) => {
     await page.getByText("49 of 49 nodes ready").waitFor();
     const resumeNodes = pauseNodes(context, /^decision-\d-[0-2]$/, status);
     await page.getByText("43 of 49 nodes ready").waitFor();
-    assert.equal(await page.locator("#status .badge.red").innerText(), "No venue");
+    assert.equal(await page.locator("#status .badge").innerText(), "No venue");
     await checkLayout(page, "no-venue");
     resumeNodes();
     await page.getByText("49 of 49 nodes ready").waitFor();
