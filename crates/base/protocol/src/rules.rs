@@ -61,6 +61,11 @@ impl Rules {
     pub fn allows_quote_wall_bounds(self) -> bool {
         self.version >= 3
     }
+
+    /// Returns whether each regular 30/360 coupon is the rate over the frequency, instead of its period's accrued interest.
+    pub fn has_equal_coupons(self) -> bool {
+        self.version >= 3
+    }
 }
 
 impl GenesisSpec {
@@ -78,6 +83,18 @@ impl Configuration {
             matches!(certified.get_change().action, ChangeAction::AdoptRules(rules) if rules.proof_scheme != scheme)
         })?;
         (scheme != self.parameters.proof_scheme).then_some(replacement.get_header().ledger_time_ms)
+    }
+
+    /// Returns the last rules that were adopted before `ledger_time_ms`.
+    pub fn find_rules_at(&self, ledger_time_ms: u64) -> Rules {
+        let adopted =
+            self.list_changes().iter().rev().find_map(|certified| match certified.get_change().action {
+                ChangeAction::AdoptRules(rules) if certified.get_header().ledger_time_ms < ledger_time_ms => {
+                    Some(rules)
+                }
+                _ => None,
+            });
+        adopted.unwrap_or(self.get_genesis_spec().get_rules())
     }
 
     /// Returns the rules that change `revision` adopted, or those of the genesis file for 0.

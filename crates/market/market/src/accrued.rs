@@ -124,7 +124,15 @@ impl BondInstrument {
         start: civil::Date,
         end: civil::Date,
     ) -> Result<u64, DecimalError> {
-        let Some((numerator, denominator)) = self.compute_year_fraction(start, end) else { return Ok(0) };
+        self.compute_year_fraction(start, end).map_or(Ok(0), |fraction| self.apply_rate(quantity, fraction))
+    }
+
+    /// Returns the interest on `quantity` for `numerator / denominator` years.
+    pub(crate) fn apply_rate(
+        &self,
+        quantity: u64,
+        (numerator, denominator): (u64, u64),
+    ) -> Result<u64, DecimalError> {
         let numerator = (u128::from(quantity) * u128::from(self.coupon_percent.0))
             .checked_mul(numerator.into())
             .ok_or(DecimalError::AmountTooLarge)?;

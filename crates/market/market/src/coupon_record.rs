@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_protocol::{ChangeAction, Configuration, Header};
+use vireo_protocol::{ChangeAction, Configuration, Header, Rules};
 
 use crate::{
-    BondInstrument, Date, Distribution, InstrumentId, Market, MarketChange, UpdateError, schedule::Schedule,
+    BondInstrument, Date, DayCount, Distribution, InstrumentId, Market, MarketChange, UpdateError,
+    schedule::Schedule,
 };
 
 /// One period of a bond under one version of its terms.
@@ -39,9 +40,17 @@ pub struct CouponVersions<'a> {
 pub type Announcements = BTreeMap<Distribution, u64>;
 
 impl Coupon<'_> {
-    /// Returns the coupon on `face` minor units, rounded half up.
-    pub fn compute_amount(&self, face: u64) -> Option<u64> {
-        self.terms.compute_interest(face, self.start_date.0, self.date.0).ok()
+    /// Returns the coupon on `face` minor units, rounded half up. `rules` must be those of its record time.
+    pub fn compute_amount(&self, face: u64, rules: Rules) -> Option<u64> {
+        let (terms, start, end) = (self.terms, self.start_date.0, self.date.0);
+        let is_equal = rules.has_equal_coupons()
+            && matches!(terms.day_count, DayCount::Thirty360Us | DayCount::Thirty360European)
+            && Schedule::new(terms)?.is_regular_period(start, end);
+        if is_equal {
+            terms.apply_rate(face, (1, u8::from(terms.coupon_frequency).into())).ok()
+        } else {
+            terms.compute_interest(face, start, end).ok()
+        }
     }
 
     /// Returns whether the seller keeps this coupon in a trade for `settlement_date`.

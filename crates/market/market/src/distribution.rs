@@ -71,8 +71,15 @@ impl Market {
 
 #[cfg(test)]
 mod tests {
+    use vireo_crypto::ProofScheme;
+    use vireo_protocol::Rules;
+
     use super::*;
     use crate::{CouponFrequency, DayCount};
+
+    fn create_rules(version: u32) -> Rules {
+        Rules { version, proof_scheme: ProofScheme::Lookup }
+    }
 
     fn parse_date(text: &str) -> Date {
         text.parse().unwrap()
@@ -105,9 +112,33 @@ mod tests {
         // The first coupon is 16,250 × (1 + 23/183).
         let expected_coupons = [None, None, Some(1_829_235), Some(1_625_000), None, Some(1_625_000), None];
         assert_eq!(
-            dates.map(|date| create_bond().find_coupon(parse_date(date))?.compute_amount(100_000_000)),
+            dates.map(|date| create_bond()
+                .find_coupon(parse_date(date))?
+                .compute_amount(100_000_000, create_rules(3))),
             expected_coupons
         );
+    }
+
+    #[test]
+    fn compute_equal_regular_30_360_coupons_from_rules_3() {
+        // The first period is short, and the next two end in August and in February.
+        for (day_count, accrued_days, equal_days) in [
+            (DayCount::Thirty360Us, [88, 180, 178], [88, 180, 180]),
+            (DayCount::Thirty360European, [88, 182, 178], [88, 180, 180]),
+            (DayCount::Actual360, [90, 184, 181], [90, 184, 181]),
+        ] {
+            let (issue_date, maturity_date) = (parse_date("2025-11-30"), parse_date("2030-08-31"));
+            let (rate, frequency) = ("6".parse().unwrap(), CouponFrequency::Semiannual);
+            let bond = BondInstrument::new(rate, frequency, day_count, issue_date, maturity_date);
+            // This face earns one minor unit a day.
+            let compute_coupons = |version| {
+                let coupons = bond.list_coupons(issue_date).take(3);
+                Vec::from_iter(
+                    coupons.map(|coupon| coupon.compute_amount(6_000, create_rules(version)).unwrap()),
+                )
+            };
+            assert_eq!([2, 3].map(compute_coupons), [accrued_days, equal_days], "{day_count}");
+        }
     }
 
     #[test]

@@ -53,6 +53,10 @@ impl<'a> Schedule<'a> {
         self.find_regular_period(date).is_some_and(|period| period.start == date)
     }
 
+    pub fn is_regular_period(&self, start: Date, end: Date) -> bool {
+        self.find_regular_period(start).is_some_and(|period| (period.start, period.end) == (start, end))
+    }
+
     /// Returns the number of regular periods from `start` to `end`, as a numerator and a denominator.
     pub fn count_periods(&self, start: Date, end: Date) -> Option<(u64, u64)> {
         let compute_offset = |date| {

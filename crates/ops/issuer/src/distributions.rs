@@ -10,7 +10,7 @@ use vireo_market::{
     Asset, BondInstrument, Coupon, CouponRecord, CouponVersions, Distribution, InstrumentId, MAX_AMOUNT,
 };
 use vireo_protocol::{
-    AssetId, PaymentAuthorization,
+    AssetId, PaymentAuthorization, Rules,
     rpc::{HOLDING_SIGNATURE_COUNT, HoldingStatement},
 };
 use vireo_prover::{PayoutDraft, Remittance};
@@ -30,17 +30,28 @@ struct PayableBond<'a> {
     cash_asset: AssetId,
 }
 
-/// Returns the record time and the version by which a coupon is paid. Those are the recorded ones, unless a stored ledger
-/// has a payment under corrected terms, which the other holders then get too.
-fn select_basis<'a>(recorded: &CouponVersions<'a>, paid: &PaidTotals) -> (u64, Coupon<'a>) {
-    let record = recorded.record;
-    let Some(first) = paid.first_coupon else { return (record.record_time_ms, record.coupon) };
-    let version =
-        recorded.versions.iter().find(|coupon| coupon.compute_amount(first.face) == Some(first.amount));
-    (first.record_time_ms, version.copied().unwrap_or(record.coupon))
+/// What determines each holder's amount of a coupon.
+struct Basis<'a> {
+    record_time_ms: u64,
+    coupon: Coupon<'a>,
+    rules: Rules,
 }
 
 impl Admission<'_> {
+    /// Returns the recorded basis, unless a stored ledger has a payment under corrected terms, which the other holders then get too.
+    fn select_basis<'a>(&self, recorded: &CouponVersions<'a>, paid: &PaidTotals) -> Basis<'a> {
+        let record_time_ms =
+            paid.first_coupon.map_or(recorded.record.record_time_ms, |first| first.record_time_ms);
+        let rules = self.signer.configuration.find_rules_at(record_time_ms);
+        let paid_version = paid.first_coupon.and_then(|first| {
+            recorded
+                .versions
+                .iter()
+                .find(|coupon| coupon.compute_amount(first.face, rules) == Some(first.amount))
+        });
+        Basis { record_time_ms, coupon: paid_version.copied().unwrap_or(recorded.record.coupon), rules }
+    }
+
     fn find_bond(&self, id: &InstrumentId) -> Result<PayableBond<'_>, IssuerError> {
         let market = &self.signer.market;
         let bond = market.get_instrument(id).and_then(|instrument| {
@@ -133,7 +144,8 @@ impl Admission<'_> {
         if recorded.names.iter().any(|name| self.is_deposit_known(&derive_tag(name))) {
             return None;
         }
-        let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
+        let Basis { record_time_ms, coupon, rules } =
+            self.select_basis(&recorded, &self.find_paid_totals(&recorded)?);
         // In an ex-dividend period the holders are recorded before the coupon is due.
         if coupon.date > signer.market.settlement_date {
             return None;
@@ -156,7 +168,8 @@ impl Admission<'_> {
             && sum.compress() == Opening::new(face, blinding).commit()
             && batch.verify(rng).is_ok();
         is_valid.then_some(())?;
-        let payout = PayoutDraft { payee, amounts: vec![(bond.cash_asset, coupon.compute_amount(face)?)] };
+        let payout =
+            PayoutDraft { payee, amounts: vec![(bond.cash_asset, coupon.compute_amount(face, rules)?)] };
         let remittance =
             Remittance::Coupon { id: distribution.to_string(), distribution, record_time_ms, face };
         Some(Operation::from_payout(signer, tag, payout, remittance))
@@ -201,7 +214,8 @@ impl Admission<'_> {
         let RefundClaim { distribution, account, face, .. } = claim;
         let (bond, recorded) =
             (self.find_bond(&distribution.instrument).ok()?, self.find_recorded_coupon(&distribution)?);
-        let (record_time_ms, coupon) = select_basis(&recorded, &self.find_paid_totals(&recorded)?);
+        let Basis { record_time_ms, coupon, rules } =
+            self.select_basis(&recorded, &self.find_paid_totals(&recorded)?);
         let is_due = signer.configuration.issuers[bond.asset.get_issuer_index()] == *caller
             && distribution.coupon_date == Some(recorded.record.coupon.date)
             && claim.record_time_ms == record_time_ms
@@ -210,7 +224,7 @@ impl Admission<'_> {
         (is_due && !self.is_deposit_known(&tag)).then_some(())?;
         let payout = PayoutDraft {
             payee: signer.market.get_member_by_account(&account)?.address,
-            amounts: vec![(bond.cash_asset, coupon.compute_amount(face)?)],
+            amounts: vec![(bond.cash_asset, coupon.compute_amount(face, rules)?)],
         };
         let remittance =
             Remittance::RefundCoupon { id: distribution.to_string(), distribution, record_time_ms, face };
@@ -280,7 +294,7 @@ impl Admission<'_> {
             {
                 is_announced = totals.is_some();
                 paid = self.book.find_distribution(&recorded.names).unwrap_or_default();
-                let (record_time_ms, coupon) = select_basis(&recorded, &paid);
+                let Basis { record_time_ms, coupon, .. } = self.select_basis(&recorded, &paid);
                 let face = self.compute_recorded_face(&bond.asset, record_time_ms);
                 (coupon_date, unpaid_face) =
                     (Some(coupon.date), face.and_then(|face| face.checked_sub(paid.face)));

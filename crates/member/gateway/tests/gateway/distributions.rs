@@ -1183,3 +1183,29 @@ fn reject_a_withdrawal_that_was_signed_under_rules_1() {
     let balances = DEALERS.map(|dealer| fixture.get_balance(dealer, BOND_ID).iter().sum::<u64>());
     assert_eq!(balances, [10 * MILLION, 8 * MILLION]);
 }
+
+#[test]
+fn pay_a_30_360_coupon_under_the_rules_of_its_record_time() {
+    for (is_adopted_first, day_count) in [(true, 180), (false, 178)] {
+        let spec = GenesisSpec { version: 2, ..create_genesis_spec(Parameters::default()) };
+        let adoption = ChangeAction::AdoptRules(Rules { version: 3, ..spec.get_rules() });
+        let mut fixture = Fixture::from_genesis(1, spec, false).fund_members();
+        fixture.run_for(12_000);
+        correct_bond(&mut fixture, |bond| {
+            (bond.day_count, bond.coupon_percent) = ("30/360-US".parse().unwrap(), "3.6".parse().unwrap());
+            (bond.issue_date, bond.maturity_date) =
+                ("2026-08-31".parse().unwrap(), "2034-08-31".parse().unwrap());
+        });
+        if is_adopted_first {
+            commit_change(&mut fixture, adoption.clone(), &[]);
+        }
+        [COUPON_DATE, "2027-03-01"].into_iter().for_each(|date| roll_date(&mut fixture, date));
+        if !is_adopted_first {
+            commit_change(&mut fixture, adoption, &[]);
+        }
+
+        announce_dated_coupon(&mut fixture, "2027-02-28");
+
+        check_dealer_cash(&mut fixture, [day_count * MILLION / 1_000; 2]);
+    }
+}
