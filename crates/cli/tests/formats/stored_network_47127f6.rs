@@ -165,9 +165,27 @@ pub fn check_stored_answers(test: &TestNetwork) {
     assert_eq!(submit_failing_order(test)["status"], "no_trade");
     let stored: Value = serde_json::from_str(&test.read_file("statement.json")).unwrap();
     test.run_vireo(&format!("statement --output repeated --height {}", stored["closing_height"]));
-    for file in ["blotter.csv", "balances.csv", "movements.csv", "semt.002.xml", "camt.053.xml"] {
+    for file in ["blotter.csv", "balances.csv", "semt.002.xml"] {
         assert_eq!(test.read_file(&format!("repeated/{file}")), test.read_file(&format!("statement/{file}")));
     }
+    let files = ["movements.csv", "camt.053.xml"];
+    let [movements, cash_statement] = files.map(|file| test.read_file(&format!("statement/{file}")));
+    assert_eq!(
+        files.map(|file| test.read_file(&format!("repeated/{file}"))),
+        convert_coupon(&movements, &cash_statement)
+    );
+}
+
+/// Gives the one coupon of a stored statement its own kind and transaction code, instead of a deposit's.
+fn convert_coupon(movements: &str, cash_statement: &str) -> [String; 2] {
+    let entry = cash_statement.split("<Ntry>").find(|entry| entry.contains("<EndToEndId>coupon-")).unwrap();
+    let reference = entry.split_once("<AcctSvcrRef>").unwrap().1.split_once('<').unwrap().0;
+    let converted_entry =
+        entry.replace(">PMNT<", ">SECU<").replace(">RCDT<", ">CUST<").replace(">OTHR<", ">INTR<");
+    [
+        movements.replacen(&format!(",deposit,{reference},"), &format!(",coupon,{reference},"), 1),
+        cash_statement.replacen(entry, &converted_entry, 1),
+    ]
 }
 
 pub fn check_continued_trading(test: &TestNetwork, expected_coupon_total: &str, expected_cash: &str) {

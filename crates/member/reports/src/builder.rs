@@ -15,7 +15,7 @@ use vireo_market::{Asset, Market};
 use vireo_protocol::{
     AssetId, Event, Mode, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream, TradeEffects,
 };
-use vireo_prover::{PaymentTerms, TermsItem};
+use vireo_prover::{PaymentTerms, Remittance, TermsItem};
 use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
 
 use crate::{
@@ -360,22 +360,7 @@ impl<'a> StatementBuilder<'a> {
     }
 
     /// Divides each of `deltas` among the deposits of a batch, and adds the sender's labels.
-    fn list_entries(
-        &self,
-        effects: &PaymentEffects,
-        deltas: NoteDeltas,
-    ) -> Vec<(AssetId, i128, PaymentLabels)> {
-        if deltas.is_empty() {
-            return Vec::new();
-        }
-        let Viewer { account, viewing_key, .. } = self.viewer;
-        let terms = PaymentTerms::open_with_viewing_key(
-            effects,
-            *account,
-            viewing_key,
-            self.market,
-            &mut rand::rng(),
-        );
+    fn list_entries(terms: &PaymentTerms, deltas: NoteDeltas) -> Vec<(AssetId, i128, PaymentLabels)> {
         let mut items = BTreeMap::<_, Vec<_>>::new();
         for TermsItem { id, asset, amount } in terms.items.iter().filter(|item| item.amount != Some(0)) {
             items.entry(*asset).or_default().push((id.clone(), amount.map_or(0, i128::from)));
@@ -395,18 +380,26 @@ impl<'a> StatementBuilder<'a> {
 
     /// A split has no delta, and so no movement.
     fn record_payment(&mut self, effects: &PaymentEffects, block: BlockTime, deltas: NoteDeltas) {
-        let account = self.viewer.account;
+        if deltas.is_empty() {
+            return;
+        }
+        let Viewer { account, ref viewing_key, .. } = *self.viewer;
+        let terms =
+            PaymentTerms::open_with_viewing_key(effects, account, viewing_key, self.market, &mut rand::rng());
         let mut others =
             [effects.sender].into_iter().chain(effects.payouts.iter().map(|payout| payout.owner));
         let counterparty = others.find(|other| *other != account).unwrap_or(account);
-        let get_kind = |amount: i128| match effects.kind {
+        let is_coupon =
+            matches!(terms.remittance, Some(Remittance::Coupon { .. } | Remittance::RefundCoupon { .. }));
+        let get_kind = |is_cash: bool| match effects.kind {
+            PaymentKind::Deposit if is_coupon => MovementKind::Coupon,
             PaymentKind::Deposit => MovementKind::Deposit,
-            PaymentKind::Redemption if amount > 0 => MovementKind::Deposit,
-            PaymentKind::Redemption => MovementKind::Withdrawal,
+            PaymentKind::Redemption if is_cash => MovementKind::Principal,
+            PaymentKind::Redemption => MovementKind::Redemption,
             PaymentKind::Withdrawal if effects.sender == account => MovementKind::Withdrawal,
             PaymentKind::Withdrawal | PaymentKind::Transfer => MovementKind::Transfer,
         };
-        let (nullifier, entries) = (effects.nullifier, self.list_entries(effects, deltas));
+        let (nullifier, entries) = (effects.nullifier, Self::list_entries(&terms, deltas));
         let is_cash = |asset: &AssetId| matches!(self.market.get_asset(asset), Some(Asset::Currency(_)));
         let (cash_count, mut entry_numbers) =
             (entries.iter().filter(|(asset, ..)| is_cash(asset)).count(), 1..);
@@ -417,7 +410,7 @@ impl<'a> StatementBuilder<'a> {
                 self.payment_labels.insert((nullifier, entry_number), labels);
             }
             self.movements.push(Movement {
-                kind: get_kind(amount),
+                kind: get_kind(is_cash(&asset)),
                 block,
                 nullifier,
                 line_number: None,

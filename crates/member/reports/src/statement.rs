@@ -138,6 +138,11 @@ pub enum MovementKind {
     Deposit,
     Transfer,
     Withdrawal,
+    Coupon,
+    /// The bonds that a redemption returns to their issuer.
+    Redemption,
+    /// The cash of a redemption.
+    Principal,
     /// The funding of a false claim that settled with a memo that opens none of its notes.
     Unreadable,
 }
@@ -150,6 +155,9 @@ impl MovementKind {
             Self::Deposit => "deposit",
             Self::Transfer => "transfer",
             Self::Withdrawal => "withdrawal",
+            Self::Coupon => "coupon",
+            Self::Redemption => "redemption",
+            Self::Principal => "principal",
             Self::Unreadable => "unreadable",
         }
     }

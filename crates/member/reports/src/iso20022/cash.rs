@@ -181,6 +181,8 @@ fn write_entry(
         MovementKind::FxTrade => ["FORX", "SPOT", "OTHR"],
         MovementKind::Transfer => ["PMNT", transfer_family, "BOOK"],
         MovementKind::Deposit | MovementKind::Withdrawal => ["PMNT", transfer_family, "OTHR"],
+        MovementKind::Coupon => ["SECU", "CUST", "INTR"],
+        MovementKind::Redemption | MovementKind::Principal => ["SECU", "CUST", "REDM"],
         MovementKind::Unreadable => ["ACMT", "MDOP", "ADJT"],
     };
     let time = format_time(movement.block.wall_time_ms);
