@@ -182,6 +182,11 @@ pub enum UpdateError {
     UnknownMember(MemberId),
     #[error("key {0} is not the gateway of any member")]
     UnknownGateway(PublicKey),
+    #[error(
+        "gateway {gateway} would have {member_count} members, expected at most {}; use another gateway",
+        crate::MAX_MEMBERS_PER_GATEWAY
+    )]
+    TooManyMembers { gateway: PublicKey, member_count: usize },
     #[error("the account of member {0} is a gateway's node key")]
     GatewayAccount(MemberId),
     #[error("issuer_indexes names asset {0}, which is already listed or is not an asset of the instrument")]

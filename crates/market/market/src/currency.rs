@@ -9,17 +9,25 @@ use crate::{
     text_encoding::{ParseError, impl_text_encoding, impl_text_serde},
 };
 
-/// An ISO 4217 currency that has a minor unit. Currencies are ordered by code.
+/// An ISO 4217 currency that has a minor unit, or the offshore yuan. Currencies are ordered by code.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Currency {
-    iso_currency: iso_currency::Currency,
+    /// `None` for the offshore yuan.
+    iso_currency: Option<iso_currency::Currency>,
     minor_digits: u8,
 }
 
 impl Currency {
+    /// It trades apart from CNY, at its own rate.
+    const OFFSHORE_YUAN: Self = Self { iso_currency: None, minor_digits: 2 };
+
+    pub(crate) fn is_in_iso_4217(self) -> bool {
+        self.iso_currency.is_some()
+    }
+
     /// Returns the upper-case alphabetic code.
     pub fn as_str(&self) -> &'static str {
-        self.iso_currency.code()
+        self.iso_currency.map_or("CNH", |iso_currency| iso_currency.code())
     }
 
     /// Returns the number of decimals of the minor unit: 2 for USD, 0 for JPY, 3 for KWD.
@@ -35,9 +43,15 @@ impl FromStr for Currency {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         iso_currency::Currency::from_code(&text.to_ascii_uppercase())
             .and_then(|iso_currency| {
-                Some(Self { iso_currency, minor_digits: iso_currency.exponent()?.try_into().ok()? })
+                Some(Self {
+                    iso_currency: Some(iso_currency),
+                    minor_digits: iso_currency.exponent()?.try_into().ok()?,
+                })
             })
-            .ok_or_else(|| ParseError::new("currency", text, "an ISO 4217 code that has a minor unit"))
+            .or(text.eq_ignore_ascii_case(Self::OFFSHORE_YUAN.as_str()).then_some(Self::OFFSHORE_YUAN))
+            .ok_or_else(|| {
+                ParseError::new("currency", text, "an ISO 4217 code that has a minor unit, or CNH")
+            })
     }
 }
 
@@ -70,7 +84,7 @@ impl_text_encoding!(Currency);
 /// Cash in one currency, or the face amount of one bond.
 ///
 /// Its text form is the currency code or the instrument id. The two cannot collide, because
-/// [`Instrument::validate`](crate::Instrument::validate) refuses a bond whose id is a currency code.
+/// [`Instrument::check_listing`](crate::Instrument::check_listing) refuses a bond whose id is a currency code.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Asset {
     Currency(Currency),

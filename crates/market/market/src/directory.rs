@@ -13,7 +13,7 @@ use vireo_protocol::{AssetId, LineAssets, Side};
 
 use crate::{
     Asset, Calendar, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind,
-    MarketHistory, MemberId, ReferenceData,
+    MarketHistory, MemberId, ReferenceData, find_pair_id,
 };
 
 pub const MARKET_VERSION: u32 = 1;
@@ -123,7 +123,10 @@ impl TryFrom<MarketSpec> for Market {
             instrument.validate()?;
             let traded_asset = add_asset(instrument.get_traded_asset())?;
             let cash_asset = add_asset(instrument.get_cash_asset())?;
-            instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
+            let first_index = instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
+            if *first_index != index && spec.instruments[*first_index].is_inverted_pair() {
+                *first_index = index;
+            }
             if listings.insert(instrument.id.clone(), (index, traded_asset, cash_asset)).is_some() {
                 return Err(MarketError::DuplicateInstrument(instrument.id.clone()));
             }
@@ -135,6 +138,10 @@ impl TryFrom<MarketSpec> for Market {
             (asset_ids[&derived.get_traded_asset()], asset_ids[&derived.get_cash_asset()])
         };
         terms_instruments.retain(|derived| !instrument_indexes_by_assets.contains_key(&get_assets(derived)));
+        terms_instruments.sort_by_key(|derived| {
+            let pair_index = find_pair_id(&derived.id).and_then(|id| listings.get(&id));
+            pair_index.is_some_and(|&(index, ..)| spec.instruments[index].is_inverted_pair())
+        });
         for (instrument, index) in terms_instruments.iter().zip(spec.instruments.len()..) {
             let (traded_asset, cash_asset) = get_assets(instrument);
             instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
@@ -223,13 +230,13 @@ impl Market {
         self.listings.get(id).map(|&(index, ..)| self.get_instrument_by_index(index))
     }
 
-    /// Returns the first instrument that exchanges the two assets of `assets`.
+    /// Returns the first instrument that exchanges the two assets of `assets`. An inverted pair yields to a later one.
     pub fn get_instrument_by_assets(&self, assets: &LineAssets) -> Option<&Instrument> {
         let index = self.instrument_indexes_by_assets.get(&(assets.traded_asset, assets.cash_asset))?;
         Some(self.get_instrument_by_index(*index))
     }
 
-    /// Refuses a suspended instrument, and a bond that has matured at `settlement_date`.
+    /// Refuses a suspended instrument, an inverted pair, and a bond that has matured at `settlement_date`.
     pub fn check_tradable(
         &self,
         instrument: &Instrument,
@@ -238,6 +245,9 @@ impl Market {
         let instrument = self.find_listed_pair(&instrument.id).unwrap_or(instrument);
         if self.history.suspended_instruments.contains(&instrument.id) {
             return Err(InstrumentError::Suspended { id: instrument.id.clone() });
+        }
+        if instrument.is_inverted_pair() {
+            return Err(InstrumentError::InvertedPair { id: instrument.id.clone() });
         }
         instrument.check_tradable(settlement_date)
     }

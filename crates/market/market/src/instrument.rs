@@ -119,6 +119,16 @@ pub enum InstrumentError {
     ReservedId { id: InstrumentId },
     #[error("instrument {id} is the inverse of a listed pair, which members can trade for a terms amount")]
     InversePair { id: InstrumentId },
+    #[error(
+        "instrument_id {id} spells the pair {base_currency}/{currency}, expected kind fx with base_currency \
+         {base_currency} and currency {currency}"
+    )]
+    IdSpellsOtherTerms { id: InstrumentId, base_currency: Currency, currency: Currency },
+    #[error(
+        "instrument {id} is listed with its currencies in the reverse order of its id, so a buy would sell what \
+         the id names; the operators must list those terms under another instrument_id"
+    )]
+    InvertedPair { id: InstrumentId },
 }
 
 impl Instrument {
@@ -126,7 +136,8 @@ impl Instrument {
     pub fn validate(&self) -> Result<(), InstrumentError> {
         match self.kind {
             _ if self.is_terms_instrument() => Err(InstrumentError::ReservedId { id: self.id.clone() }),
-            InstrumentKind::Bond(_) if self.id.as_str().parse::<Currency>().is_ok() => {
+            // A stored market may list a bond under a code that is not in ISO 4217.
+            InstrumentKind::Bond(_) if self.id.as_str().parse().is_ok_and(Currency::is_in_iso_4217) => {
                 Err(InstrumentError::IdIsCurrencyCode { id: self.id.clone() })
             }
             InstrumentKind::Bond(ref bond) => bond.validate(),
@@ -135,6 +146,33 @@ impl Instrument {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the first two consecutive currency codes of the id, as in `EURGBP`, `eur-gbp` or `FX.EURGBP.SPOT`.
+    /// A bond's id must consist of them.
+    pub(crate) fn find_spelled_pair(&self) -> Option<(Currency, Currency)> {
+        let id = self.id.as_str();
+        let words = Vec::from_iter(id.split(|character: char| !character.is_ascii_alphabetic()));
+        let parse_pair = |index: usize| {
+            let letters = words[index..].concat();
+            let is_word_aligned = words[index].len() == 3 || words[index].len() >= 6;
+            let is_candidate = match self.kind {
+                InstrumentKind::Bond(_) => {
+                    letters.len() == 6 && id.len() <= 7 && !id.contains(char::is_numeric)
+                }
+                InstrumentKind::Fx { .. } => true,
+            };
+            let pair = (letters.get(..3)?.parse().ok()?, letters.get(3..6)?.parse().ok()?);
+            (is_word_aligned && is_candidate).then_some(pair)
+        };
+        (0..words.len()).find_map(parse_pair)
+    }
+
+    /// Returns whether the id spells one of the pair's currencies in the other's position. Only a stored market has such a pair.
+    pub fn is_inverted_pair(&self) -> bool {
+        let InstrumentKind::Fx { base_currency } = self.kind else { return false };
+        self.find_spelled_pair()
+            .is_some_and(|(first, second)| first == self.currency || second == base_currency)
     }
 
     /// Refuses a bond that matures on or before `settlement_date`. A when-issued bond trades without accrued

@@ -47,7 +47,7 @@ pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use openings::*;
 pub use order::*;
 pub use price_request::*;
-pub use proposal::MAX_ROLL_DAYS;
+pub use proposal::{MAX_MEMBERS_PER_GATEWAY, MAX_ROLL_DAYS};
 pub use publication::PricePublication;
 pub use quote::*;
 pub use ranking::{

@@ -4,16 +4,19 @@
 
 use std::collections::BTreeSet;
 
-use vireo_protocol::Side;
+use vireo_crypto::PublicKey;
+use vireo_protocol::{Side, limits::MAX_CURSORS_PER_READ};
 
 use crate::{
-    Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Instrument, InstrumentError, InstrumentId,
-    InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError, is_scientific_notation,
-    security_id::is_mistyped_cusip,
+    Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Currency, Instrument, InstrumentError,
+    InstrumentId, InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError,
+    is_scientific_notation, security_id::is_mistyped_cusip,
 };
 
 /// The longest roll of the date. Every mistyped month or year exceeds it.
 pub const MAX_ROLL_DAYS: i32 = 28;
+/// One read of a gateway follows its members, its bond account and the configuration.
+pub const MAX_MEMBERS_PER_GATEWAY: usize = MAX_CURSORS_PER_READ - 2;
 
 impl Instrument {
     /// Like [`Self::validate`], and also refuses terms that are consistent but must be a mistake.
@@ -23,7 +26,15 @@ impl Instrument {
         if is_scientific_notation(id.as_str()) {
             return Err(InstrumentError::IdIsRoundedNumber { id });
         }
+        if let Some((base_currency, currency)) = self.find_spelled_pair()
+            && (&self.kind, self.currency) != (&InstrumentKind::Fx { base_currency }, currency)
+        {
+            return Err(InstrumentError::IdSpellsOtherTerms { id, base_currency, currency });
+        }
         let InstrumentKind::Bond(bond) = &self.kind else { return Ok(()) };
+        if id.as_str().parse::<Currency>().is_ok() {
+            return Err(InstrumentError::IdIsCurrencyCode { id });
+        }
         if let Err(isin::Error::IncorrectCheckDigit { .. }) = isin::parse_loose(id.as_str()) {
             return Err(InstrumentError::WrongCheckDigit { id });
         }
@@ -70,12 +81,23 @@ impl Market {
         }
     }
 
+    /// Fails if the market lists more members at `gateway` than it can host. A suspended member counts.
+    pub fn check_member_count(&self, gateway: PublicKey) -> Result<(), UpdateError> {
+        match self.members.iter().filter(|member| member.gateway == gateway).count() {
+            0..=MAX_MEMBERS_PER_GATEWAY => Ok(()),
+            member_count => Err(UpdateError::TooManyMembers { gateway, member_count }),
+        }
+    }
+
     /// Returns why `update` would have no effect as the next update, or why it is implausible.
     pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
         let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
         update.check_plausibility(&next.calendar)?;
         self.check_coupons_unchanged(&next)?;
         self.check_coupons_recorded(&next)?;
+        let admitted_members = &next.members[self.members.len()..];
+        let gateways = BTreeSet::from_iter(admitted_members.iter().map(|member| member.gateway));
+        gateways.into_iter().try_for_each(|gateway| next.check_member_count(gateway))?;
         let mut named_assets = BTreeSet::<&Asset>::new();
         for change in &update.changes {
             let MarketChange::ListInstrument { instrument, issuer_indexes } = change else { continue };

@@ -6,9 +6,9 @@ use jiff::ToSpan;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::{Digest, SigningKey};
 use vireo_market::{
-    BondInstrument, CommittedUpdate, CouponFrequency, CouponRecord, Date, Instrument, InstrumentError,
-    InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, MissingReferenceData, ReferenceData,
-    UpdateError,
+    Address, BondInstrument, CommittedUpdate, CouponFrequency, CouponRecord, Date, Instrument,
+    InstrumentError, InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, Member,
+    MissingReferenceData, ReferenceData, UpdateError,
 };
 use vireo_protocol::{Side, wire::encode};
 use vireo_prover::testing::{BOND_ID, TestNetwork, create_market_spec, derive_test_key, derive_test_secret};
@@ -404,7 +404,7 @@ fn record_each_coupon_once_or_refuse_a_random_correction() {
     let list_records = |market: &Market| {
         let records = market.list_recorded_coupons(&configuration, &id).into_iter();
         Vec::from_iter(records.map(|CouponRecord { coupon, record_time_ms }| {
-            (coupon.date, record_time_ms, coupon.compute_amount(MILLION))
+            (coupon.date, record_time_ms, coupon.compute_amount(MILLION, configuration.get_rules()))
         }))
     };
     let (listed, mut correction_record_count, mut refusal_count) = (create_market(), 0, 0);
@@ -439,10 +439,11 @@ fn record_each_coupon_once_or_refuse_a_random_correction() {
             let max_date = add_days(next.settlement_date, 20);
             let coupons =
                 dates.take_while(|date| *date <= max_date).filter_map(|date| terms.find_coupon(date));
-            expected.extend(
-                (coupons.filter(|coupon| coupon.is_detached(next.settlement_date)))
-                    .map(|coupon| (coupon.date, ledger_time_ms, coupon.compute_amount(MILLION))),
-            );
+            expected.extend((coupons.filter(|coupon| coupon.is_detached(next.settlement_date))).map(
+                |coupon| {
+                    (coupon.date, ledger_time_ms, coupon.compute_amount(MILLION, configuration.get_rules()))
+                },
+            ));
             assert_eq!(records, expected, "seed {seed}, ledger_time_ms {ledger_time_ms}");
             assert!(records.is_sorted_by(|earlier, later| earlier.0 < later.0), "seed {seed}");
             correction_record_count += usize::from(!is_roll && records.len() > record_count);
@@ -463,4 +464,80 @@ fn refuse_a_second_listing_of_a_currency_pair() {
     let expected = UpdateError::DuplicatePair { id: instrument.id.clone(), listed_id: listed.id.clone() };
     let update = create_update(MarketChange::ListInstrument { instrument, issuer_indexes: [].into() });
     assert_eq!(market.check_update(&update), Err(expected));
+}
+
+fn create_pair(id: &str, base_currency: &str, currency: &str) -> Instrument {
+    let kind = InstrumentKind::Fx { base_currency: parse_text(base_currency) };
+    Instrument { id: parse_text(id), currency: parse_text(currency), kind }
+}
+
+#[test]
+fn refuse_a_listing_whose_id_spells_other_terms() {
+    let is_refused = |instrument: Instrument| {
+        matches!(instrument.check_listing(), Err(InstrumentError::IdSpellsOtherTerms { .. }))
+    };
+    for id in ["EURGBP", "eur-gbp", "EUR/GBP", "FX.EURGBP.SPOT", "EURGBPSPOT"] {
+        assert_eq!(create_pair(id, "EUR", "GBP").check_listing(), Ok(()), "{id}");
+        assert!(
+            is_refused(create_pair(id, "GBP", "EUR")) && is_refused(create_pair(id, "EUR", "CHF")),
+            "{id}"
+        );
+    }
+    assert!(is_refused(create_bond("EURGBP", |_| {})));
+    for instrument in [create_pair("CABLE", "GBP", "USD"), create_bond("ALL-USD-2034", |_| {})] {
+        assert_eq!(instrument.check_listing(), Ok(()), "{instrument:?}");
+    }
+}
+
+#[test]
+fn open_a_stored_inverted_pair_and_trade_its_terms_only_under_another_id() {
+    let (inverted, renamed) = (create_pair("EURGBP", "GBP", "EUR"), create_pair("GBPEUR", "GBP", "EUR"));
+    let market = apply_change(&create_market(), create_listing(inverted.clone()));
+    let assets = market.get_line_assets(&inverted.id, Side::Buy).unwrap();
+    assert_eq!(market.get_instrument_by_assets(&assets), Some(&inverted));
+    for instrument in [&inverted, market.get_terms_instrument(&inverted).unwrap()] {
+        let expected = InstrumentError::InvertedPair { id: inverted.id.clone() };
+        assert_eq!(market.check_tradable(instrument, market.settlement_date), Err(expected));
+    }
+
+    let listing = MarketChange::ListInstrument { instrument: renamed.clone(), issuer_indexes: [].into() };
+    assert_eq!(market.check_update(&create_update(listing.clone())), Ok(()));
+    let market = apply_change(&market, listing);
+    for instrument in [&renamed, market.get_terms_instrument(&renamed).unwrap()] {
+        let assets = market.get_line_assets(&instrument.id, Side::Buy).unwrap();
+        assert_eq!(market.get_instrument_by_assets(&assets), Some(instrument));
+        assert_eq!(market.check_tradable(instrument, market.settlement_date), Ok(()));
+    }
+}
+
+#[test]
+fn list_the_offshore_yuan_apart_from_the_onshore_one() {
+    let offshore = create_pair("USDCNH", "USD", "cnh");
+    assert_eq!((offshore.check_listing(), offshore.format_cash(150)), (Ok(()), "1.50".to_owned()));
+    assert_eq!(offshore.currency.as_str(), "CNH");
+    assert_ne!(offshore.currency, parse_text("CNY"));
+    assert!(create_bond("CNH", |_| {}).check_listing().is_err());
+}
+
+#[test]
+fn refuse_an_admission_above_the_limit_of_its_gateway() {
+    let (mut spec, gateway) = (create_market_spec(), derive_test_key("full-gateway"));
+    let template = spec.members[0].clone();
+    let create_member = |index: usize| {
+        let id = format!("member-{index}");
+        let address = Address { account: derive_test_key(&id), ..template.address };
+        Member { id: parse_text(&id), address, gateway, ..template.clone() }
+    };
+    spec.members.extend((1..8_190).map(create_member));
+    let (market, admit_member) =
+        (Market::try_from(spec).unwrap(), |index| MarketChange::AdmitMember(create_member(index)));
+    assert_eq!(market.check_update(&create_update(admit_member(8_190))), Ok(()));
+
+    let market = apply_change(&market, admit_member(8_190));
+
+    let expected = UpdateError::TooManyMembers { gateway, member_count: 8_191 };
+    assert_eq!(market.check_update(&create_update(admit_member(8_191))), Err(expected));
+    // A stored market may exceed the limit, which must not block other changes.
+    let market = apply_change(&market, admit_member(8_191));
+    assert_eq!(market.check_update(&create_update(create_roll("2027-02-01"))), Ok(()));
 }

@@ -157,7 +157,9 @@ fn locate_error(row: &Row<'_>, error: InstrumentError) -> InputError {
         | WrongCheckDigit { .. }
         | ReservedId { .. }
         | Suspended { .. } => INSTRUMENT_ID,
-        IdenticalCurrencies { .. } | InversePair { .. } => BASE_CURRENCY,
+        IdenticalCurrencies { .. } | InversePair { .. } | IdSpellsOtherTerms { .. } | InvertedPair { .. } => {
+            BASE_CURRENCY
+        }
         MaturityNotAfterIssue { .. } | Matured { .. } => MATURITY_DATE,
         InvalidFirstCouponDate(_) => FIRST_COUPON_DATE,
         InvalidPenultimateCouponDate(_) => PENULTIMATE_COUPON_DATE,

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::ensure;
 use vireo_crypto::{Digest, PublicKey, Secret};
-use vireo_market::{Market, MemberId};
-use vireo_protocol::{Nullifier, limits::MAX_CURSORS_PER_READ};
+use vireo_market::{MAX_MEMBERS_PER_GATEWAY, Market, MemberId};
+use vireo_protocol::Nullifier;
 use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
@@ -25,9 +25,6 @@ pub(crate) type AccountIndex = usize;
 
 /// The index of the gateway's own account, whose key is the node key.
 pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
-
-/// One read follows the members, the bond account and the configuration.
-const MAX_HOSTED_MEMBERS: usize = MAX_CURSORS_PER_READ - 2;
 
 /// Two call ids of one key that differ by more than this are of two processes, each with a random first id.
 const MAX_CALL_ID_DISTANCE: u64 = 1 << 28;
@@ -133,9 +130,19 @@ impl Accounts {
     pub fn add_members(&mut self, market: &Market, file: MembersFile) -> anyhow::Result<Range<AccountIndex>> {
         let gateway = self.accounts[BOND_ACCOUNT].keys.get_account();
         let (mut ids, mut new_accounts) = (HashSet::new(), Vec::new());
+        // The market's order is the same at every start, so a member that was served is never displaced.
+        let own_members = market.members.iter().filter(|member| member.gateway == gateway);
+        let excess_ids: HashSet<_> =
+            own_members.skip(MAX_MEMBERS_PER_GATEWAY).map(|member| &member.id).collect();
         for hosted in file.members {
             let id = hosted.id;
             ensure!(ids.insert(id.clone()), "member {id} is hosted twice");
+            if excess_ids.contains(&id) {
+                tracing::error!(
+                    "cannot host member {id}: a gateway hosts at most {MAX_MEMBERS_PER_GATEWAY} members"
+                );
+                continue;
+            }
             let Some(listed) = market.get_member(&id).filter(|_| !self.is_hosted(&id)) else { continue };
             let account = Account::new(Some(id.clone()), &hosted.seed, hosted.api_keys);
             // Another firm's member has the id, so this entry is not admitted.
@@ -151,11 +158,6 @@ impl Accounts {
             new_accounts.push((id, account));
         }
         let indexes = self.accounts.len()..self.accounts.len() + new_accounts.len();
-        ensure!(
-            indexes.end <= MAX_HOSTED_MEMBERS + 1,
-            "a gateway hosts at most {MAX_HOSTED_MEMBERS} members, got {}",
-            indexes.end - 1
-        );
         for (index, (id, mut account)) in indexes.clone().zip(new_accounts) {
             account.controls = self.unhosted_controls.remove(&account.keys.get_account()).unwrap_or_default();
             self.indexes_by_member.insert(id, index);
@@ -251,5 +253,34 @@ impl Index<AccountIndex> for Accounts {
 impl IndexMut<AccountIndex> for Accounts {
     fn index_mut(&mut self, index: AccountIndex) -> &mut Account {
         &mut self.accounts[index]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_market::Member;
+    use vireo_prover::testing::{create_market_spec, derive_test_key, derive_test_keys, derive_test_secret};
+
+    use super::*;
+    use crate::api::HostedMember;
+
+    #[test]
+    fn host_the_earlier_members_of_a_stored_market_above_the_limit() {
+        let (mut spec, gateway) = (create_market_spec(), derive_test_key("full-gateway"));
+        let template = spec.members[0].clone();
+        let ids = Vec::from_iter((0..=MAX_MEMBERS_PER_GATEWAY).map(|index| format!("member-{index}")));
+        spec.members.extend(ids.iter().map(|id| {
+            let address = derive_test_keys(id).address;
+            Member { id: id.parse().unwrap(), address, gateway, ..template.clone() }
+        }));
+        let create_entry =
+            |id: &String| HostedMember::new(id.parse().unwrap(), derive_test_secret(id), Vec::new());
+        let file = MembersFile::new(ids.iter().rev().map(create_entry).collect(), Vec::new());
+
+        let accounts =
+            Accounts::new(&derive_test_secret("full-gateway"), &spec.try_into().unwrap(), file).unwrap();
+
+        let unhosted_ids = Vec::from_iter(ids.iter().filter(|id| !accounts.is_hosted(&id.parse().unwrap())));
+        assert_eq!(unhosted_ids, ["member-8190"]);
     }
 }

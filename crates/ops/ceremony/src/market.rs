@@ -118,6 +118,8 @@ pub fn write_market(
         history: Default::default(),
     })?;
     market.instruments.iter().try_for_each(|instrument| market.check_unique_pair(&instrument.id))?;
+    let gateways = BTreeSet::from_iter(market.members.iter().map(|member| member.gateway));
+    gateways.into_iter().try_for_each(|gateway| market.check_member_count(gateway))?;
     let path = descriptors.layout.get_market_file();
     if path.exists() && *read_json::<Market>(&path)? != *market {
         let reason = "the plan, the members and the instruments give another market; remove it only if no node has run \

@@ -9,7 +9,7 @@ use vireo_gateway::api::{HostedMember, MembersFile, Token, hash_token};
 use vireo_genesis::{
     CeremonyError, Layout, MemberDescriptor, Signed, check_name, create_key_file, generate_secret,
 };
-use vireo_market::{MemberId, MemberRole};
+use vireo_market::{MAX_MEMBERS_PER_GATEWAY, MemberId, MemberRole};
 use vireo_prover::AccountKeys;
 use vireo_runtime::{NodeConfig, lock_directory, read_json, read_secret_json, write_secret_json};
 
@@ -47,6 +47,13 @@ pub fn add_members(layout: &Layout, gateway: &str, members: &[NewMember]) -> Res
     let mut ids: HashSet<_> = members_file.members.iter().map(|member| &member.id).collect();
     if let Some(NewMember { id, .. }) = members.iter().find(|member| !ids.insert(&member.id)) {
         return Err(CeremonyError::from_option("member", format!("{gateway} already hosts {id}")).into());
+    }
+    if ids.len() > MAX_MEMBERS_PER_GATEWAY {
+        let reason = format!(
+            "{gateway} would have {} members, but a gateway hosts at most {MAX_MEMBERS_PER_GATEWAY}; use another gateway",
+            ids.len()
+        );
+        return Err(CeremonyError::from_option("gateway", reason).into());
     }
     let create_member = |member: &NewMember| {
         let (seed, token) = (generate_secret(), Token::generate());
