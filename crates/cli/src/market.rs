@@ -14,8 +14,8 @@ use vireo_reports::{
 };
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_tables::{
-    TableOptions,
-    reference_data::{load_currency_values, load_reference_prices},
+    RowCountOption, TableOptions,
+    reference_data::{open_currency_table, open_price_table, read_currency_values, read_reference_prices},
 };
 
 use crate::{
@@ -70,6 +70,8 @@ pub struct PublishArguments {
     key: Option<PathBuf>,
     #[command(flatten)]
     table_options: TableOptions,
+    #[command(flatten)]
+    row_count: RowCountOption,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -137,11 +139,15 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
         );
     }
     network.read_reported_changes().await?;
+    let price_table = arguments.prices.map(|path| open_price_table(&path, options)).transpose()?;
+    let currency_table = arguments.currencies.map(|path| open_currency_table(&path, options)).transpose()?;
+    let tables = price_table.iter().chain(&currency_table);
+    let summaries = tables.map(|table| table.summarize()).collect::<Result<Vec<_>, _>>()?;
+    arguments.row_count.check_row_count(&summaries)?;
+    summaries.iter().for_each(|summary| vireo_commands::print_diagnostic!("{summary}"));
     let load_changes = |market: &Market| {
-        let prices =
-            arguments.prices.as_ref().map(|path| load_reference_prices(path, market, options)).transpose()?;
-        let values =
-            arguments.currencies.as_ref().map(|path| load_currency_values(path, options)).transpose()?;
+        let prices = price_table.as_ref().map(|table| read_reference_prices(table, market)).transpose()?;
+        let values = currency_table.as_ref().map(read_currency_values).transpose()?;
         anyhow::Ok(ReferenceData {
             prices: prices.unwrap_or_default(),
             currency_values: values.unwrap_or_default(),

@@ -202,3 +202,38 @@ fn submit_no_order_again_that_the_gateway_has_lost() {
     assert!(test.read_file("stderr").contains("is unknown"));
     test.check_error("order status a", 1, "is unknown");
 }
+
+#[test]
+fn apply_no_row_of_a_file_again_under_a_rewritten_id_and_none_of_a_truncated_file() {
+    let test = TestNetwork::start("1x1x1");
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    for (command, header, terms, expected_total) in [
+        (
+            "order submit-file",
+            "order_id,instrument_id,side,limit_price,dealers,quantity",
+            "EURUSD,buy,,",
+            "buy 2000.00 EUR",
+        ),
+        ("issuer deposit --file", "deposit_id,member_id,asset,amount", "client-1,USD", "deposit 2000.00 USD"),
+    ] {
+        let check_rows = |rows: &[(&str, u32)], options: &str, expected_status, expected_text: &str| {
+            let rows: String = rows.iter().map(|(id, amount)| format!("\n{id},{terms},{amount}")).collect();
+            fs::write(test.get_path("rows.csv"), format!("{header}{rows}")).unwrap();
+            test.check_error(&format!("{command} rows.csv {options}"), expected_status, expected_text);
+        };
+        let original = [("Zürich-1", 1_000), ("1-Jänner", 1_000)];
+        check_rows(&original[..1], "--row-count 2", 2, "has 1 data rows, but --row-count is 2");
+        for _ in 0..2 {
+            check_rows(&original, "--row-count 2", 0, expected_total);
+        }
+
+        check_rows(&[("ZГјrich-1", 1_000)], "", 2, "\"Zürich-1\", whose id a program may have rewritten");
+        check_rows(&[("01.Jän", 1_000)], "", 2, "\"1-Jänner\", whose id a program may have rewritten");
+        check_rows(
+            &[("Genève-1", 1_000), ("01.Jän", 2_000)],
+            "",
+            0,
+            "2 data rows, the last without a line end",
+        );
+    }
+}

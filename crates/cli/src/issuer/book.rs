@@ -64,7 +64,9 @@ fn read_custody_file(
     const ASSET: Column = Column::required("asset", ColumnKind::Text);
     const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
     let mut totals = BTreeMap::new();
-    vireo_tables::Table::open_with_options(path, &[ASSET, AMOUNT], options)?.visit_rows(|row| {
+    let table = vireo_tables::Table::open_with_options(path, &[ASSET, AMOUNT], options)?;
+    table.check_titles(|cell| find_asset(market, cell).is_ok())?;
+    table.visit_rows(|row| {
         let asset = find_asset(market, row.parse_text(ASSET)?)
             .map_err(|reason| row.create_value_error(ASSET, reason))?;
         let minor_digits = market.get_minor_digits(&asset).unwrap_or(0);

@@ -1,27 +1,35 @@
 //! `vireo issuer deposit`: one deposit, or a file of them.
 
-use std::{
-    collections::HashSet,
-    path::{Path, PathBuf},
-};
+use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
-use vireo_issuer::api::{MAX_DEPOSITS_PER_CALL, NewDeposit};
+use vireo_issuer::{
+    IssuerClient,
+    api::{MAX_DEPOSITS_PER_CALL, MovementFilter, MovementKind, NewDeposit},
+};
 use vireo_market::{Market, parse_amount};
-use vireo_tables::{Column, ColumnKind, InputError, Table, TableOptions};
+use vireo_tables::{Column, ColumnKind, InputError, RowCountOption, SuspectIds, Table, TableOptions};
 use vireo_wallet::split_deposit;
 
-use super::{connect_to_issuer, print_operation};
+use super::{book::read_supplies, connect_to_issuer, print_operation};
 use crate::{
     connection::{NetworkArguments, NetworkFiles},
-    member::terms::{AmountArguments, find_asset, find_member, parse_id},
+    member::{
+        file_totals::format_totals,
+        terms::{AmountArguments, find_asset, find_member, parse_id},
+    },
     output::{InvalidArgument, OutputFormat},
 };
 
 /// The more deposits the issuer holds at once, the more of each member's share a ledger event.
 const MAX_CONCURRENT_CALLS: usize = 20;
+
+const DEPOSIT_ID: Column = Column::required("deposit_id", ColumnKind::Text);
+const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
+const ASSET: Column = Column::required("asset", ColumnKind::Text);
+const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
 
 #[derive(clap::Args)]
 #[command(mut_arg("asset", |argument| argument.required(false).required_unless_present("file")))]
@@ -40,6 +48,8 @@ pub struct DepositArguments {
     file: Option<PathBuf>,
     #[command(flatten)]
     table_options: TableOptions,
+    #[command(flatten)]
+    row_count: RowCountOption,
     /// Only check the file, and count its new deposits
     #[arg(long, conflicts_with = "id")]
     dry_run: bool,
@@ -50,11 +60,18 @@ pub struct DepositArguments {
 }
 
 pub async fn submit_deposits(arguments: DepositArguments) -> Result<()> {
-    let DepositArguments { id, to, amount, file, table_options, dry_run, network, format } = arguments;
+    let DepositArguments { id, to, amount, file, table_options, row_count, dry_run, network, format } =
+        arguments;
     let network = network.load_network()?;
     let (Some(id), Some(to), Some(amount)) = (id, to, amount) else {
         let path = file.expect("clap requires a file or one deposit");
-        return submit_file(&network, &path, &table_options, dry_run, format).await;
+        let market = network.load_market()?;
+        let table = Table::open_with_options(&path, &[DEPOSIT_ID, MEMBER_ID, ASSET, AMOUNT], &table_options)?;
+        let (deposits, summaries) = (read_deposits(&table, &market)?, [table.summarize()?]);
+        row_count.check_row_count(&summaries)?;
+        let amounts = deposits.iter().map(|deposit| ("deposit", deposit.asset.clone(), deposit.amount));
+        vireo_commands::print_diagnostic!("{}{}", summaries[0], format_totals(&market, amounts));
+        return submit_file(&network, &market, &deposits, dry_run, format).await;
     };
     let market = network.load_market()?;
     let member = find_member(&market, &to).map_err(|reason| InvalidArgument::new("--to", reason))?;
@@ -66,14 +83,16 @@ pub async fn submit_deposits(arguments: DepositArguments) -> Result<()> {
 
 async fn submit_file(
     network: &NetworkFiles,
-    path: &Path,
-    options: &TableOptions,
+    market: &Market,
+    deposits: &[NewDeposit],
     is_dry_run: bool,
     format: OutputFormat,
 ) -> Result<()> {
-    let deposits = read_deposit_file(path, options, &network.load_market()?)?;
     let (client, deposit_count) = (connect_to_issuer(network).await?, deposits.len());
-    let new_count = client.check_deposits(&deposits).await?;
+    let new_count = client.check_deposits(deposits).await?;
+    if new_count > 0 {
+        check_respelled_ids(network, &client, market, deposits).await?;
+    }
     let mut height = None;
     if !is_dry_run {
         let calls =
@@ -89,16 +108,52 @@ async fn submit_file(
     )
 }
 
-fn read_deposit_file(
-    path: &Path,
-    options: &TableOptions,
+/// Fails if a new id of `deposits` may be another spelling of an applied deposit's id, and the terms are equal.
+async fn check_respelled_ids(
+    network: &NetworkFiles,
+    client: &IssuerClient,
     market: &Market,
-) -> Result<Vec<NewDeposit>, InputError> {
-    const DEPOSIT_ID: Column = Column::required("deposit_id", ColumnKind::Text);
-    const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
-    const ASSET: Column = Column::required("asset", ColumnKind::Text);
-    const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
-    let table = Table::open_with_options(path, &[DEPOSIT_ID, MEMBER_ID, ASSET, AMOUNT], options)?;
+    deposits: &[NewDeposit],
+) -> Result<()> {
+    let suspects =
+        Vec::from_iter(deposits.iter().filter(|deposit| SuspectIds::is_suspect(&deposit.deposit_id)));
+    if suspects.is_empty() {
+        return Ok(());
+    }
+    let suspect_ids = SuspectIds::new(suspects.iter().map(|deposit| deposit.deposit_id.as_str()).enumerate());
+    let (mut first_index, mut known_ids, mut matches) = (0, HashSet::new(), Vec::new());
+    read_supplies(network, client).await?;
+    loop {
+        let page = client.list_movements(first_index, u32::MAX, MovementFilter::All).await?;
+        let Some(last) = page.last() else { break };
+        first_index = last.index + 1;
+        for movement in page.into_iter().filter(|movement| movement.kind == MovementKind::Deposit) {
+            let Some(id) = movement.id else { continue };
+            let has_equal_terms = |deposit: &&NewDeposit| {
+                market
+                    .get_member(&deposit.member)
+                    .is_some_and(|member| member.address.account == movement.account)
+                    && (market.get_asset_id(&deposit.asset), Some(deposit.amount))
+                        == (Some(movement.asset), movement.amount)
+            };
+            let respellings = suspect_ids.list_respellings(&id).into_iter().map(|index| suspects[index]);
+            matches
+                .extend(respellings.filter(has_equal_terms).map(|deposit| (&deposit.deposit_id, id.clone())));
+            known_ids.extend(SuspectIds::is_suspect(&id).then_some(id));
+        }
+    }
+    let Some((id, earlier_id)) = matches.iter().find(|(id, _)| !known_ids.contains(*id)) else {
+        return Ok(());
+    };
+    let reason = format!(
+        "deposit {id:?} has the terms of the earlier deposit {earlier_id:?}, whose id a program may have rewritten, \
+         so none was sent; use the original file, or give a new deposit an id such as DEP-1"
+    );
+    Err(InvalidArgument::new("--file", reason).into())
+}
+
+fn read_deposits(table: &Table, market: &Market) -> Result<Vec<NewDeposit>, InputError> {
+    table.check_titles(|cell| find_asset(market, cell).is_ok())?;
     table.check_unaltered_ids(DEPOSIT_ID)?;
     let (mut deposits, mut ids) = (Vec::new(), HashSet::new());
     table.visit_rows(|row| {

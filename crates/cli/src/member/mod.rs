@@ -1,8 +1,10 @@
 //! The commands with which a member trades, pays and reconciles.
 
+pub mod file_totals;
 mod order_file;
 mod order_tables;
 pub mod orders;
+mod respelled_orders;
 pub mod statement;
 pub mod terms;
 pub mod trades;

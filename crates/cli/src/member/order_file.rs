@@ -8,8 +8,8 @@ use vireo_gateway::{
     validate_order,
 };
 use vireo_market::{CurrencyValue, Market, MemberId, invert_side};
-use vireo_protocol::{Configuration, Mode, limits::MAX_LINES_PER_ORDER};
-use vireo_tables::{Column, ColumnKind, InputError, Row, RowPosition, Table, TableOptions};
+use vireo_protocol::{Configuration, Mode, Side, limits::MAX_LINES_PER_ORDER};
+use vireo_tables::{Column, ColumnKind, InputError, Keyword, Row, RowPosition, Table, TableOptions};
 
 use super::terms::{find_member, find_order_instrument, parse_id, select_dealers};
 
@@ -74,19 +74,23 @@ pub fn create_order(
     }
 }
 
+pub fn open_order_table(path: &Path, options: &TableOptions) -> Result<Table, InputError> {
+    let table = Table::open_with_options(path, &COLUMNS, options)?;
+    table.check_titles(|cell| Side::parse_keyword(cell).is_ok())?;
+    table.check_unaltered_ids(ORDER_ID)?;
+    Ok(table)
+}
+
 /// Returns the orders of `client` in order of first appearance. The rows of a package share its `order_id`.
 ///
 /// Only an order whose id `is_new` must be valid today, since the gateway answers any other with its original.
 pub fn read_orders(
-    path: &Path,
-    options: &TableOptions,
+    table: &Table,
     configuration: &Configuration,
     market: &Market,
     client: &MemberId,
     is_new: &dyn Fn(&str) -> bool,
 ) -> Result<Vec<NewOrder>, InputError> {
-    let table = Table::open_with_options(path, &COLUMNS, options)?;
-    table.check_unaltered_ids(ORDER_ID)?;
     let mut orders: Vec<(NewOrder, Vec<NumberedLine>)> = Vec::new();
     let mut order_indexes = HashMap::new();
     table.visit_rows(|row| {
@@ -271,8 +275,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
         read_orders(
-            file.path(),
-            &TableOptions::default(),
+            &open_order_table(file.path(), &TableOptions::default())?,
             &TestNetwork::default().configuration,
             &market.try_into().unwrap(),
             &"client-0".parse().unwrap(),
@@ -315,6 +318,7 @@ mod tests {
             ("1000000,99-16+,dealer-0 dealer-1,", "1,050,,,", 2, Some(9), "past the 8 columns"),
             ("mode", "value_date", 1, Some(8), "\"value_date\" is unknown"),
             ("order_id", "A0,,EURUSD,buy,1,,,\norder_id", 1, Some(1), "above the header"),
+            ("order_id", "desk A; EURUSD; sell; 5\n\norder_id", 1, Some(1), "above the header"),
             ("A1", "2.02701E+15", 2, Some(1), "a spreadsheet has rounded"),
             ("dealer-1", "client-1", 2, Some(7), "not a dealer"),
             ("P1,2", "P1,", 4, Some(1), "repeats the row on line 3"),

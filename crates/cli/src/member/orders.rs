@@ -16,11 +16,13 @@ use vireo_gateway::api::{
 use vireo_gateway::validate_order;
 use vireo_market::{Market, MemberId, invert_side};
 use vireo_protocol::{Configuration, Mode, Side};
-use vireo_tables::{Keyword, TableOptions};
+use vireo_tables::{Keyword, RowCountOption, TableOptions, TableSummary};
 
 use super::{
-    order_file::{create_order, read_orders},
+    file_totals::format_totals,
+    order_file::{create_order, open_order_table, read_orders},
     order_tables::{create_order_table, create_status_table, describe_state, find_unlisted_instrument},
+    respelled_orders::check_respelled_ids,
     retry_call,
     terms::{find_order_instrument, parse_id, select_dealers},
 };
@@ -88,6 +90,8 @@ pub struct SubmitFileArguments {
     #[command(flatten)]
     table_options: TableOptions,
     #[command(flatten)]
+    row_count: RowCountOption,
+    #[command(flatten)]
     options: SubmitOptions,
 }
 
@@ -136,7 +140,7 @@ pub struct CancelArguments {
 pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
     match command {
         OrderCommand::Submit(arguments) => {
-            submit_orders(&arguments.options, |configuration, market, member, is_new| {
+            submit_orders(&arguments.options, None, |configuration, market, member, is_new| {
                 let order = parse_order(&arguments, market, member, is_new(&arguments.id))?;
                 // Otherwise the gateway validates it, and can tell a new order from the repeat of an accepted one.
                 if arguments.options.dry_run {
@@ -147,15 +151,11 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             .await
         }
         OrderCommand::SubmitFile(arguments) => {
-            submit_orders(&arguments.options, |configuration, market, member, is_new| {
-                Ok(read_orders(
-                    &arguments.file,
-                    &arguments.table_options,
-                    configuration,
-                    market,
-                    member,
-                    is_new,
-                )?)
+            let table = open_order_table(&arguments.file, &arguments.table_options)?;
+            let summaries = [table.summarize()?];
+            arguments.row_count.check_row_count(&summaries)?;
+            submit_orders(&arguments.options, summaries.first(), |configuration, market, member, is_new| {
+                Ok(read_orders(&table, configuration, market, member, is_new)?)
             })
             .await
         }
@@ -229,8 +229,21 @@ fn parse_order(
     })
 }
 
+fn print_file_summary(summary: &TableSummary, market: &Market, orders: &[NewOrder]) {
+    let amounts = orders.iter().flat_map(|order| &order.lines).filter_map(|line| {
+        Some((
+            line.side.get_keyword(),
+            market.get_instrument(&line.instrument)?.get_traded_asset(),
+            line.quantity,
+        ))
+    });
+    vireo_commands::print_diagnostic!("{summary}{}", format_totals(market, amounts));
+}
+
+/// `file_summary` is present if the orders come from a file.
 async fn submit_orders(
     options: &SubmitOptions,
+    file_summary: Option<&TableSummary>,
     parse_orders: impl Fn(&Configuration, &Market, &MemberId, &dyn Fn(&str) -> bool) -> Result<Vec<NewOrder>>,
 ) -> Result<ExitCode> {
     let (network, member) = (options.caller.network.load_network()?, &options.caller.member);
@@ -240,9 +253,11 @@ async fn submit_orders(
         |is_new: &dyn Fn(&str) -> bool| parse_orders(&network.configuration, &market, member, is_new);
     let new_orders = parse_orders(&|_| true);
     if options.dry_run {
+        let orders = new_orders?;
+        file_summary.inspect(|summary| print_file_summary(summary, &market, &orders));
         return options
             .format
-            .print_table(create_order_table(&new_orders?, &market), &[])
+            .print_table(create_order_table(&orders, &market), &[])
             .map(|()| ExitCode::SUCCESS);
     }
     // An order that is invalid today may repeat an accepted one, which only the gateway knows.
@@ -252,6 +267,10 @@ async fn submit_orders(
     if !are_valid_today {
         let known_ids = list_known_ids(&client, member, &orders).await?;
         orders = parse_orders(&|order_id| !known_ids.contains(order_id))?;
+    }
+    if let Some(summary) = file_summary {
+        print_file_summary(summary, &market, &orders);
+        check_respelled_ids(&client, member, &orders).await?;
     }
     if orders.len() > 1 {
         check_orders(&client, member, &orders).await?;
@@ -283,7 +302,7 @@ async fn submit_orders(
         .await
 }
 
-async fn list_known_ids(
+pub(super) async fn list_known_ids(
     client: &GatewayClient,
     member: &MemberId,
     orders: &[NewOrder],

@@ -23,6 +23,7 @@ const LOCALIZED_MONTH_NAMES: &str = "Mrz Mär Mai Okt Dez janv févr mars avr ma
     окт ноя дек";
 /// What follows the year, the month and the day in a Chinese, Japanese or Korean date.
 const DATE_UNITS: [char; 6] = ['年', '月', '日', '년', '월', '일'];
+pub(crate) const DATE_SEPARATORS: [char; 4] = ['-', '/', '.', ' '];
 
 impl Table {
     /// Refuses an id in `column` that a spreadsheet has altered, or would alter in a way that leaves no evidence.
@@ -92,7 +93,7 @@ fn is_misdecoded(id: &str) -> bool {
 }
 
 /// Matches a month's number with a day or a year, such as `1-3` or `2027/03`, which a spreadsheet rewrites in its own language.
-fn is_partial_date(id: &str) -> bool {
+pub(crate) fn is_partial_date(id: &str) -> bool {
     let is_in_range = |part: &str, digit_counts: &[usize], range: RangeInclusive<u32>| {
         is_digits(part)
             && digit_counts.contains(&part.len())
@@ -118,8 +119,17 @@ fn is_date(id: &str) -> bool {
         return id.split_terminator(DATE_UNITS).all(|part| is_digits(part.trim_start()));
     }
     let pattern: String =
-        id.split(['-', '/', '.', ' ']).filter(|part| !part.is_empty()).map(classify_part).collect();
+        id.split(DATE_SEPARATORS).filter(|part| !part.is_empty()).map(classify_part).collect();
     ["NM", "MN", "NNN", "NNY", "YNN", "NMN", "NMY"].contains(&pattern.as_str())
+}
+
+/// Matches a word that starts with a known abbreviation of a month, in any letter case.
+pub(crate) fn starts_with_month(word: &str) -> bool {
+    let word = word.to_lowercase();
+    MONTH_NAMES
+        .into_iter()
+        .chain(LOCALIZED_MONTH_NAMES.split(' '))
+        .any(|name| word.starts_with(&name.to_lowercase()))
 }
 
 /// Matches a time of day, alone or after a date, such as `9:30 AM` or `2027-01-29 09:30:15.250`.
@@ -130,6 +140,6 @@ fn is_time(id: &str) -> bool {
     time.contains(':') && time.split([':', '.', ',']).all(is_digits) && (time == text || is_date(date))
 }
 
-fn is_digits(text: &str) -> bool {
+pub(crate) fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

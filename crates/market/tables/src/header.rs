@@ -27,16 +27,18 @@ pub(crate) struct Header {
     pub fields: Vec<(Column, usize)>,
     /// Every cell of the header row.
     pub names: StringRecord,
-    start_offset: usize,
+    /// The end of the lines that the user has skipped.
+    title_offset: usize,
+    pub start_offset: usize,
     pub end_offset: usize,
 }
 
 impl Header {
-    /// Returns the first row that, under some delimiter, names the most columns of `schema`.
-    pub fn find(source: &Source, schema: &[Column]) -> Result<Self, InputError> {
+    /// Returns the first row from `title_offset` on that, under some delimiter, names the most columns of `schema`.
+    pub fn find(source: &Source, title_offset: usize, schema: &[Column]) -> Result<Self, InputError> {
         let header = DELIMITERS
             .into_iter()
-            .flat_map(|delimiter| Self::list_candidates(&source.text, delimiter, schema))
+            .flat_map(|delimiter| Self::list_candidates(&source.text, title_offset, delimiter, schema))
             .min_by_key(|header| (Reverse(header.fields.len()), header.start_offset))
             .filter(|header| !header.fields.is_empty());
         let create_error = |offset, index, field, message| InputError {
@@ -47,7 +49,7 @@ impl Header {
         let Some(header) = header else {
             let names = required_columns.map(|column| column.name).collect::<Vec<_>>().join(", ");
             return Err(create_error(
-                0,
+                title_offset,
                 Some(0),
                 None,
                 format!("expected a header row with the columns {names}"),
@@ -66,9 +68,9 @@ impl Header {
         Ok(header)
     }
 
-    fn list_candidates(text: &str, delimiter: u8, schema: &[Column]) -> Vec<Self> {
+    fn list_candidates(text: &str, title_offset: usize, delimiter: u8, schema: &[Column]) -> Vec<Self> {
         let mut candidates = Vec::new();
-        let mut records = Records::new(text, 0, delimiter);
+        let mut records = Records::new(text, title_offset, delimiter);
         while candidates.len() < MAX_LEADING_ROWS
             && let Some((position, record)) = records.read_next()
         {
@@ -80,7 +82,14 @@ impl Header {
                 .collect();
             let names = record.clone();
             let end_offset = records.get_offset();
-            candidates.push(Self { delimiter, fields, names, start_offset: position.0, end_offset });
+            candidates.push(Self {
+                delimiter,
+                fields,
+                names,
+                title_offset,
+                start_offset: position.0,
+                end_offset,
+            });
         }
         candidates
     }
@@ -133,12 +142,6 @@ impl Header {
 
     /// Returns whether `record` has a number under one of this header's amounts or prices. One after a space is prose.
     fn has_number(&self, record: &StringRecord) -> bool {
-        let is_number = |cell: &str| {
-            !cell.is_empty()
-                && [DecimalMark::Point, DecimalMark::Comma]
-                    .into_iter()
-                    .any(|mark| rewrite_number(cell, mark).is_some())
-        };
         (self
             .fields
             .iter()
@@ -150,7 +153,7 @@ impl Header {
     pub fn check_leading_rows(&self, source: &Source, schema: &[Column]) -> Result<(), InputError> {
         let leading_text = &source.text[..self.start_offset];
         for delimiter in DELIMITERS {
-            let rows = Self::list_candidates(leading_text, delimiter, schema);
+            let rows = Self::list_candidates(leading_text, self.title_offset, delimiter, schema);
             let is_table = |pair: &&[Self]| pair[0].is_header(schema) && !pair[1].is_header(schema);
             if let Some([first_header, _]) = rows.windows(2).find(is_table) {
                 let mut error = first_header.create_difference_error(source, self.start_offset, 0);
@@ -170,7 +173,7 @@ impl Header {
         delimiter: u8,
     ) -> Result<(), InputError> {
         let required_count = schema.iter().filter(|column| column.is_required).count();
-        let mut records = Records::new(&source.text[..self.start_offset], 0, delimiter);
+        let mut records = Records::new(&source.text[..self.start_offset], self.title_offset, delimiter);
         while let Some((position, record)) = records.read_next() {
             let value_count = record.iter().filter(|cell| !cell.trim().is_empty()).count();
             let is_adjacent = || source.find_line(position.0) + 1 == source.find_line(self.start_offset);
@@ -181,14 +184,42 @@ impl Header {
                 && (record.len() == self.names.len()
                     || (value_count >= MIN_DATA_ROW_VALUES && self.has_number(record)))
             {
-                let message = format!(
-                    "the row looks like data, but is above the header on line {}",
-                    source.find_line(self.start_offset)
-                );
-                return Err(source.create_row_error(position.0, Some(0), message));
+                return Err(self.create_leading_row_error(source, position.0));
             }
         }
         Ok(())
+    }
+
+    /// A row with fewer values than a data row needs is a total, such as `Buy,5000000`.
+    pub fn check_titles(&self, source: &Source, is_name: impl Fn(&str) -> bool) -> Result<(), InputError> {
+        let required_count = self.fields.iter().filter(|(column, _)| column.is_required).count();
+        let is_amount_or_price = |cell: &str| {
+            let is_in_32nds =
+                |(whole, ticks): (&str, &str)| is_number(whole) && is_number(ticks.trim_end_matches('+'));
+            is_number(cell) || cell.split_once('-').is_some_and(is_in_32nds)
+        };
+        for delimiter in DELIMITERS {
+            let mut records = Records::new(&source.text[..self.start_offset], self.title_offset, delimiter);
+            while let Some((position, record)) = records.read_next() {
+                let values = Vec::from_iter(record.iter().map(str::trim).filter(|cell| !cell.is_empty()));
+                if values.len() >= required_count.min(MIN_DATA_ROW_VALUES)
+                    && values.iter().any(|cell| is_amount_or_price(cell))
+                    && values.iter().any(|cell| is_name(cell))
+                {
+                    return Err(self.create_leading_row_error(source, position.0));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn create_leading_row_error(&self, source: &Source, offset: usize) -> InputError {
+        let message = format!(
+            "the row looks like data, but is above the header on line {}; move it, or pass --skip-rows {} if it is a title",
+            source.find_line(self.start_offset),
+            source.find_line(offset)
+        );
+        source.create_row_error(offset, Some(0), message)
     }
 
     pub fn find_field_index(&self, column: Column) -> Option<usize> {
@@ -222,6 +253,13 @@ impl Header {
         );
         source.create_row_error(offset, Some(index), message)
     }
+}
+
+fn is_number(cell: &str) -> bool {
+    !cell.is_empty()
+        && [DecimalMark::Point, DecimalMark::Comma]
+            .into_iter()
+            .any(|mark| rewrite_number(cell, mark).is_some())
 }
 
 /// Returns whether `record` has a space in its first cell, or after a delimiter.

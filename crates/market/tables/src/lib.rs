@@ -12,6 +12,8 @@ mod number;
 pub mod reference_data;
 mod row;
 mod source;
+mod summary;
+mod suspect_id;
 mod table;
 
 pub use date::{DateError, DateOrder, parse_date};
@@ -19,4 +21,6 @@ pub use error::InputError;
 pub use id_index::{IdIndex, normalize_id};
 pub use row::{Keyword, Row, RowPosition};
 pub use source::Source;
+pub use summary::{RowCountOption, TableSummary};
+pub use suspect_id::SuspectIds;
 pub use table::{Column, ColumnKind, FORMULA_PREFIXES, MAX_TABLE_BYTES, Table, TableOptions};

@@ -30,6 +30,33 @@ pub(crate) enum NumberError {
     Ambiguous,
     #[error("the number's decimal mark differs from that of the other numbers in this file")]
     InconsistentMark,
+    #[error("a spreadsheet writes a number with E+ or E- after rounding it; format the column as a number")]
+    RoundedBySpreadsheet,
+}
+
+/// Returns the decimal mark of a percentage, which has no group separator.
+pub(crate) fn infer_percent_mark(text: &str) -> Option<DecimalMark> {
+    match (text.contains('.'), text.contains(',')) {
+        (true, false) => Some(DecimalMark::Point),
+        (false, true) => Some(DecimalMark::Comma),
+        _ => None,
+    }
+}
+
+/// Returns the exact plain decimal for `1e+06` or `6.1e-05`, as R and pandas write them, and `None` for other text.
+fn expand_exponent(text: &str) -> Option<Result<String, NumberError>> {
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
+    let (digits, exponent) = ([whole, fraction].concat(), exponent.parse::<i8>().ok()?);
+    (whole.len() == 1 && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(())?;
+    if text.contains('E') {
+        return Some(Err(NumberError::RoundedBySpreadsheet));
+    }
+    let zeros = "0".repeat(exponent.unsigned_abs().into());
+    let (mut number, point_index) =
+        if exponent < 0 { (zeros + &digits, 1) } else { (digits + &zeros, 1 + exponent as usize) };
+    number.insert(point_index, '.');
+    Some(Ok(number))
 }
 
 /// Returns the decimal mark under which `text` is a number, if there is exactly one.
@@ -51,7 +78,7 @@ pub(crate) fn normalize_number(text: &str, mark: Option<DecimalMark>) -> Result<
         return Ok(text.into());
     }
     match (rewrite_number(text, DecimalMark::Point), rewrite_number(text, DecimalMark::Comma), mark) {
-        (None, None, _) => Ok(text.into()),
+        (None, None, _) => expand_exponent(text).map_or(Ok(text.into()), |number| number.map(Cow::Owned)),
         (Some(number), Some(other), _) if number == other => Ok(number.into()),
         (Some(number), Some(_), Some(DecimalMark::Point)) if text.contains('.') => Ok(number.into()),
         (Some(_), Some(number), Some(DecimalMark::Comma)) if text.contains(',') => Ok(number.into()),

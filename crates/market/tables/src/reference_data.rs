@@ -30,20 +30,24 @@ impl StatedPrice {
     }
 }
 
-/// Reads a file with the columns `instrument_id`, `reference_price` and optionally `collar_percent`. A row without a
-/// collar keeps that of `market`.
-pub fn load_reference_prices(
-    path: &Path,
+/// Opens a file with the columns `instrument_id`, `reference_price` and optionally `collar_percent`.
+pub fn open_price_table(path: &Path, options: &TableOptions) -> Result<Table, InputError> {
+    let schema = [INSTRUMENT_ID, Column { is_required: true, ..REFERENCE_PRICE }, COLLAR_PERCENT];
+    Table::open_with_options(path, &schema, options)
+}
+
+/// A row without a collar keeps that of `market`.
+pub fn read_reference_prices(
+    table: &Table,
     market: &Market,
-    options: &TableOptions,
 ) -> Result<BTreeMap<InstrumentId, ReferencePrice>, InputError> {
     let ids = IdIndex::from_ids(
         "the market file",
         market.instruments.iter().map(|instrument| instrument.id.as_str()),
     );
-    let schema = [INSTRUMENT_ID, Column { is_required: true, ..REFERENCE_PRICE }, COLLAR_PERCENT];
+    table.check_titles(|cell| market.resolve_instrument(cell).is_ok() || ids.find_index(cell).is_ok())?;
     let mut prices = BTreeMap::new();
-    Table::open_with_options(path, &schema, options)?.visit_rows(|row| {
+    table.visit_rows(|row| {
         let instrument = match market.resolve_instrument(row.get_cell(INSTRUMENT_ID)) {
             Ok(instrument) => instrument,
             Err(_) => &market.instruments[ids.resolve_id(row, INSTRUMENT_ID)? as usize],
@@ -64,13 +68,22 @@ pub fn load_reference_prices(
     Ok(prices)
 }
 
-/// Reads a file with the columns `currency` and `reference_value`.
+/// Opens a file with the columns `currency` and `reference_value`.
+pub fn open_currency_table(path: &Path, options: &TableOptions) -> Result<Table, InputError> {
+    Table::open_with_options(path, &CURRENCY_COLUMNS, options)
+}
+
 pub fn load_currency_values(
     path: &Path,
     options: &TableOptions,
 ) -> Result<BTreeMap<Currency, ReferenceValue>, InputError> {
+    read_currency_values(&open_currency_table(path, options)?)
+}
+
+pub fn read_currency_values(table: &Table) -> Result<BTreeMap<Currency, ReferenceValue>, InputError> {
+    table.check_titles(|cell| cell.parse::<Currency>().is_ok())?;
     let mut values = BTreeMap::new();
-    Table::open_with_options(path, &CURRENCY_COLUMNS, options)?.visit_rows(|row| {
+    table.visit_rows(|row| {
         match values.insert(row.parse_value(CURRENCY)?, row.parse_number(REFERENCE_VALUE, str::parse)?) {
             Some(_) => Err(row.create_value_error(CURRENCY, "an earlier row has the same currency")),
             None => Ok(()),

@@ -10,7 +10,7 @@ use std::{
 use crate::InputError;
 
 pub struct Source {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     pub text: String,
 }
 
@@ -27,6 +27,18 @@ impl Source {
         }
         source.text = Cow::into_owned(encoding_rs::UTF_8.decode(&bytes).0);
         Ok(source)
+    }
+
+    /// Returns the offset that follows the first `line_count` lines.
+    pub(crate) fn find_line_offset(&self, line_count: usize) -> usize {
+        let line_ends = (0..self.text.len()).filter(|&index| self.is_line_end(index)).map(|index| index + 1);
+        std::iter::once(0).chain(line_ends).nth(line_count).unwrap_or(self.text.len())
+    }
+
+    /// LF, CRLF and CR each end a line.
+    fn is_line_end(&self, index: usize) -> bool {
+        let bytes = self.text.as_bytes();
+        bytes[index] == b'\n' || (bytes[index] == b'\r' && bytes.get(index + 1) != Some(&b'\n'))
     }
 
     pub fn create_file_error(&self, message: String) -> InputError {
@@ -47,14 +59,9 @@ impl Source {
         }
     }
 
-    /// Returns the number of the line that holds the byte at `offset`. LF, CRLF and CR each end a line.
+    /// Returns the number of the line that holds the byte at `offset`.
     pub fn find_line(&self, offset: usize) -> usize {
-        let bytes = self.text.as_bytes();
-        let is_line_end = |&index: &usize| match bytes[index] {
-            b'\r' => bytes.get(index + 1) != Some(&b'\n'),
-            byte => byte == b'\n',
-        };
-        (0..offset.min(bytes.len())).filter(is_line_end).count() + 1
+        (0..offset.min(self.text.len())).filter(|&index| self.is_line_end(index)).count() + 1
     }
 
     /// Returns the number, within its line, of the character at `offset`.

@@ -58,19 +58,22 @@ pub struct TableOptions {
     /// An unknown column to ignore, or * for all. Any other unknown column that is not a comment is refused
     #[arg(long = "ignore-column", value_name = "NAME")]
     pub ignored_columns: Vec<String>,
+    /// The number of lines above the header to ignore, even if they look like data
+    #[arg(long = "skip-rows", value_name = "COUNT", default_value_t = 0)]
+    pub skipped_line_count: usize,
 }
 
 impl TableOptions {
     pub(crate) const ANY_COLUMN: &str = "*";
 
     pub fn ignore_unknown_columns() -> Self {
-        Self { ignored_columns: vec![Self::ANY_COLUMN.to_owned()] }
+        Self { ignored_columns: vec![Self::ANY_COLUMN.to_owned()], ..Self::default() }
     }
 }
 
 /// A table file whose header has been matched against a schema.
 pub struct Table {
-    source: Source,
+    pub(crate) source: Source,
     pub(crate) header: Header,
     ignores_unnamed_columns: bool,
     reads_commented_rows: bool,
@@ -91,7 +94,7 @@ impl Table {
         options: &TableOptions,
     ) -> Result<Self, InputError> {
         let source = Source::read(path, MAX_TABLE_BYTES)?;
-        let header = Header::find(&source, schema)?;
+        let header = Header::find(&source, source.find_line_offset(options.skipped_line_count), schema)?;
         header.check_unknown_columns(&source, schema, options)?;
         header.check_ignored_columns(&source, options)?;
         header.check_leading_rows(&source, schema)?;
@@ -105,6 +108,12 @@ impl Table {
             decimal_mark: OnceCell::new(),
             date_order: OnceCell::new(),
         })
+    }
+
+    /// Refuses a row above the header that has a number and a cell for which `is_name` holds, such as a side or an asset.
+    /// Every data row has both, whatever its columns and its delimiter.
+    pub fn check_titles(&self, is_name: impl Fn(&str) -> bool) -> Result<(), InputError> {
+        self.header.check_titles(&self.source, is_name)
     }
 
     /// Reads a row that starts with `#` as data, for a caller that takes no action on any row.
@@ -205,16 +214,18 @@ impl Table {
                 self.sample_cells(&[ColumnKind::Amount, ColumnKind::Rate], number::infer_decimal_mark);
             let comma_count = marks.iter().filter(|&&mark| mark == DecimalMark::Comma).count();
             let mark = if 2 * comma_count > marks.len() { DecimalMark::Comma } else { DecimalMark::Point };
-            (!marks.is_empty()).then_some(mark)
+            (!marks.is_empty()).then_some(mark).or_else(|| {
+                // A percentage may have its own mark, so it counts only in a file without another such number.
+                find_unanimous(self.sample_cells(&[ColumnKind::Percent], number::infer_percent_mark))
+            })
         })
     }
 
     /// Returns the order of day and month on which all of the file's unambiguous dates agree.
     pub(crate) fn get_date_order(&self) -> Option<DateOrder> {
-        *self.date_order.get_or_init(|| {
-            let orders = self.sample_cells(&[ColumnKind::Date], date::infer_date_order);
-            orders.first().copied().filter(|first| orders.iter().all(|order| order == first))
-        })
+        *self
+            .date_order
+            .get_or_init(|| find_unanimous(self.sample_cells(&[ColumnKind::Date], date::infer_date_order)))
     }
 
     /// Returns the first results of `infer` over the cells of the columns of `kinds`.
@@ -230,6 +241,10 @@ impl Table {
         }
         samples
     }
+}
+
+fn find_unanimous<T: Copy + PartialEq>(samples: Vec<T>) -> Option<T> {
+    samples.first().copied().filter(|first| samples.iter().all(|sample| sample == first))
 }
 
 /// Removes surrounding whitespace. Most cells have none, and are recognized without decoding a character.

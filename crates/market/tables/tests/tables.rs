@@ -1,7 +1,10 @@
 //! Tables in which a row, a cell or a column could be lost, and files that a market must not accept.
 
 use vireo_market::{DayCount, InstrumentKind};
-use vireo_tables::{Column, ColumnKind, InputError, Table, TableOptions, instruments::InstrumentFile};
+use vireo_tables::{
+    Column, ColumnKind, InputError, RowCountOption, SuspectIds, Table, TableOptions,
+    instruments::InstrumentFile,
+};
 
 const ID: Column = Column::required("id", ColumnKind::Text);
 const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
@@ -14,11 +17,14 @@ fn write_file(text: &str) -> tempfile::NamedTempFile {
 }
 
 fn read_ids(text: &str, ignored_columns: &[&str]) -> Result<Vec<String>, InputError> {
-    let options =
-        TableOptions { ignored_columns: ignored_columns.iter().map(|name| name.to_string()).collect() };
+    let options = TableOptions {
+        ignored_columns: ignored_columns.iter().map(|name| name.to_string()).collect(),
+        ..Default::default()
+    };
     let (table, mut ids) =
         (Table::open_with_options(write_file(text).path(), &SCHEMA, &options)?, Vec::new());
     table.check_unaltered_ids(ID)?;
+    table.check_titles(|cell| cell == "USD")?;
     table.visit_rows(|row| row.parse_text(ID).map(|id| ids.push(id.to_owned())))?;
     Ok(ids)
 }
@@ -91,9 +97,33 @@ fn refuse_a_row_above_the_header_that_has_another_delimiter() {
 }
 
 #[test]
-#[should_panic(expected = "a data row is skipped as a title")]
 fn refuse_a_row_above_the_header_that_has_other_columns() {
-    assert!(read_ids("1,A\nid,amount,price\nB,2,99\n", &[]).is_err(), "a data row is skipped as a title");
+    for row in ["1,USD", "desk A; USD; 1,5", "USD|99-16+"] {
+        let error = read_ids(&format!("Orders\n{row}\n\nid,amount,price\nB,2,99\n"), &[]).expect_err(row);
+        assert!(error.line == Some(2) && error.message.contains("--skip-rows 2"), "{error}");
+    }
+    for title in ["Currency,USD", "Rows,1", "Amounts in USD, 2027", "USD,2027-01-29"] {
+        assert_eq!(read_ids(&format!("{title}\nid,amount,price\nB,2,99\n"), &[]).unwrap(), ["B"], "{title}");
+    }
+}
+
+#[test]
+fn skip_and_show_the_lines_that_the_user_names() {
+    let file = write_file("USD,1\r\n\r\nOrders\r\nid,amount\r\nB,2\r\n");
+    let open_table = |skipped_line_count| {
+        Table::open_with_options(
+            file.path(),
+            &SCHEMA,
+            &TableOptions { skipped_line_count, ..Default::default() },
+        )
+    };
+    let table = open_table(1).unwrap();
+
+    assert_eq!(table.check_titles(|cell| cell == "USD"), Ok(()));
+    let summary = table.summarize().unwrap().to_string();
+    let expected_end = ": 1 data rows\n  skipped line 1 above the header: \"USD,1\"\n  skipped line 3 above the header: \"Orders\"";
+    assert!(summary.ends_with(expected_end), "{summary}");
+    assert!(open_table(4).is_err(), "a data row is skipped");
 }
 
 #[test]
@@ -232,18 +262,34 @@ fn refuse_ids_that_another_encoding_has_altered() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a rewritten id is accepted")]
-fn refuse_an_id_that_was_read_as_windows_1251() {
-    assert!(read_ids("id;amount\nZГјrich-1;1\n", &[]).is_err(), "a rewritten id is accepted");
+fn is_respelling(id: &str, known_id: &str) -> bool {
+    assert_eq!(read_ids(&format!("id;amount\n{id};1\n"), &[]).unwrap(), [id]);
+    SuspectIds::is_suspect(id) && SuspectIds::new([(7, id)]).list_respellings(known_id) == [7]
 }
 
 #[test]
-#[should_panic(expected = "a rewritten id is accepted")]
-fn refuse_an_id_that_is_rewritten_with_an_unknown_spelling_of_a_month() {
-    let is_refused = |id| read_ids(&format!("id;amount\n{id};1\n"), &[]).is_err();
+fn relate_an_id_to_its_original_in_another_encoding() {
+    for (id, known_id) in [("ZГјrich-1", "Zürich-1"), ("Zürich-1", "ZГјrich-1"), ("Z√ºrich-1", "Zürich-1")]
+    {
+        assert!(is_respelling(id, known_id), "{id}");
+    }
+    for (id, known_id) in [("Zürich-2", "Zürich-1"), ("注文-1", "買い-1"), ("Zürich-1", "Zurich-1")] {
+        assert!(!is_respelling(id, known_id), "{id}");
+    }
+}
 
-    assert_eq!(["1-Sept", "01.Jän", "1.maalis"].map(is_refused), [true; 3], "a rewritten id is accepted");
+#[test]
+fn relate_an_id_to_its_original_under_an_unknown_spelling_of_a_month() {
+    for (id, known_id) in
+        [("1-Sept", "1-9"), ("01.Jän", "1-Jänner"), ("1.maalis", "1 Maaliskuu"), ("Sept-27", "2027-09")]
+    {
+        assert!(is_respelling(id, known_id), "{id}");
+    }
+    for (id, known_id) in
+        [("1-alpha", "1-beta"), ("2-Sept", "1-9"), ("ORD-1", "ORDER-1"), ("MARKET-1", "MARGIN-1")]
+    {
+        assert!(!is_respelling(id, known_id), "{id}");
+    }
 }
 
 #[test]
@@ -279,10 +325,58 @@ fn read_three_digits_after_a_point_only_if_the_file_shows_its_decimal_mark() {
 }
 
 #[test]
-#[should_panic(expected = "a truncated file is read as complete")]
-fn refuse_a_file_that_is_truncated_inside_its_last_cell() {
-    let text = "id,amount\nA,250000\nB,100\n";
-    assert!(read_amounts(&text[..15]).is_err(), "a truncated file is read as complete");
+fn show_the_row_count_and_a_missing_line_end_and_refuse_another_count() {
+    let text = "id,amount\nA,250000\n\nid,amount\nB,100\n";
+    let check_prefix = |byte_count: usize| {
+        let summary =
+            Table::open(write_file(&text[..byte_count]).path(), &SCHEMA).unwrap().summarize().unwrap();
+        let description = summary.to_string().split_once(": ").unwrap().1.to_owned();
+        (description, RowCountOption { row_count: Some(2) }.check_row_count(&[summary]).is_ok())
+    };
+
+    assert_eq!(check_prefix(text.len()), ("2 data rows".to_owned(), true));
+    assert_eq!(check_prefix(text.len() - 1), ("2 data rows, the last without a line end".to_owned(), true));
+    assert_eq!(check_prefix(19), ("1 data rows".to_owned(), false));
+    assert_eq!(check_prefix(15), ("1 data rows, the last without a line end".to_owned(), false));
+}
+
+#[test]
+fn read_an_exponent_unless_a_spreadsheet_has_written_it() {
+    let read_number = |cell: &str| {
+        let mut number = 0;
+        Table::open(write_file(&format!("id;amount\nA;{cell}\n")).path(), &SCHEMA)?
+            .visit_rows(|row| {
+                row.parse_number(AMOUNT, |text| vireo_market::parse_amount(text, 6))
+                    .map(|value| number = value)
+            })
+            .map(|()| number)
+    };
+    for (cell, expected) in
+        [("1e+06", 1_000_000_000_000), ("6.1e-05", 61), ("1,234e+02", 123_400_000), ("2e0", 2_000_000)]
+    {
+        assert_eq!(read_number(cell), Ok(expected), "{cell}");
+    }
+    for (cell, cause) in
+        [("1.23457E+11", "rounding"), ("1e-07", "decimals"), ("1e+99", "exceeds"), ("e5", "expected")]
+    {
+        assert!(read_number(cell).expect_err(cell).message.contains(cause), "{cell}");
+    }
+}
+
+#[test]
+fn take_the_decimal_mark_from_a_percentage_if_no_other_number_shows_it() {
+    let read_amount = |rows: &str| {
+        let (schema, mut amount) = ([AMOUNT, Column::required("percent", ColumnKind::Percent)], 0);
+        Table::open(write_file(&format!("amount;percent\n{rows}\n")).path(), &schema)?
+            .visit_rows(|row| row.parse_integer(AMOUNT, 0..=u64::MAX).map(|value| amount = value))
+            .map(|()| amount)
+    };
+    assert_eq!(read_amount("100,000;4.25"), Ok(100_000));
+    assert_eq!(read_amount("100.000;4,125%"), Ok(100_000));
+    assert_eq!(read_amount("1.00;4,25\n100,000;4,25"), Ok(100_000));
+    for rows in ["100,000;4", "1;4.25\n100,000;4,25"] {
+        assert!(read_amount(rows).expect_err(rows).message.contains("ambiguous"), "{rows}");
+    }
 }
 
 #[test]
