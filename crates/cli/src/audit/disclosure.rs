@@ -14,7 +14,7 @@ use vireo_protocol::{Event, Party, TradeEffects};
 use vireo_reports::{
     AssetFormat, OrderIds, Trade, TradeState, create_blotter_table, format_time, get_account_name,
     table::{
-        Column::{Decimal, Text},
+        Column::{Decimal, Integer, Text},
         Table,
     },
 };
@@ -131,7 +131,9 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
     })?;
     let (trades, order_ids) = ([create_client_trade(&trade)], OrderIds::new());
     let lines = create_blotter_table(&trade.reference.client, &trades, &market, &order_ids)?
-        .remove_columns(&["order_id", "reference"]);
+        .remove_columns(&["order_id", "reference"])
+        .clear_columns(if trade.price_ranges.is_some() { &["price", "price_32nds"] } else { &[] });
+    let price_ranges = create_price_range_table(&trade, &market);
     let (quotes, currency_values) = (create_quote_table(&trade, &market)?, list_currency_values(&disclosure));
     if format.json {
         let (lines, quotes) = (lines.into_json_rows(), quotes.into_json_rows());
@@ -139,7 +141,8 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
             "lines": lines,
             "quotes": quotes,
             "currency_values": currency_values,
-            "are_prices_exact": trade.are_prices_exact,
+            "are_prices_exact": trade.price_ranges.is_none(),
+            "price_ranges": price_ranges.into_json_rows(),
         }));
     }
     let [client, dealer] =
@@ -170,10 +173,11 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
         "nullifier",
     ];
     format.print_table(lines, &summarized_columns)?;
-    if !trade.are_prices_exact {
+    if trade.price_ranges.is_some() {
         print_text(
-            "\nThe file has no memo key, so its prices are verified ONLY up to the rounding of their cash.",
+            "\nThe file has no memo key, so it does NOT fix its prices. The cash of each line implies this range.\n",
         )?;
+        format.print_table(price_ranges, &[])?;
     }
     if trade.quotes.is_empty() {
         return print_text("\nThe file has no auction, so it does not show that this was the best quote.");
@@ -205,6 +209,20 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
         state,
         lines: trade.lines.clone(),
     }
+}
+
+/// Has no rows if the prices are exact.
+fn create_price_range_table<'a>(trade: &'a DisclosedTrade, market: &'a Market) -> Table<'a> {
+    let ranges = trade.lines.iter().zip(trade.price_ranges.iter().flatten()).zip(1..);
+    let rows = ranges.filter_map(|((line, range), line_number): (_, u16)| {
+        let instrument = market.get_instrument_by_assets(&line.assets)?;
+        let [start, end] = [range.start(), range.end()].map(|price| instrument.format_price(*price));
+        // The rate of a pair falls as the price of its terms instrument rises.
+        let [min_price, max_price] =
+            if instrument.is_terms_instrument() { [end, start] } else { [start, end] };
+        Some([line_number.to_string(), min_price, max_price])
+    });
+    Table::new([Integer("line"), Decimal("min_price"), Decimal("max_price")], rows)
 }
 
 /// Has one row for each quote. A package's row lists the price of every line.

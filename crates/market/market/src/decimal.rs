@@ -54,6 +54,19 @@ pub fn compute_principal(quantity: u64, price: u64) -> Result<u64, DecimalError>
     divide_rounding_half_up(u128::from(quantity) * u128::from(price), PRICE_SCALE.into())
 }
 
+/// Returns the encoded prices at which [`compute_principal`] gives `principal`, or `None` if there is none.
+pub fn compute_price_range(quantity: u64, principal: u64) -> Option<std::ops::RangeInclusive<u64>> {
+    let compute_min_price = |principal: u128| {
+        ((2 * principal).saturating_sub(1) * u128::from(PRICE_SCALE)).div_ceil(2 * u128::from(quantity))
+    };
+    if quantity == 0 {
+        return (principal == 0).then_some(0..=u64::MAX);
+    }
+    let min_price = u64::try_from(compute_min_price(principal.into())).ok()?;
+    let max_price = u64::try_from(compute_min_price(u128::from(principal) + 1) - 1).unwrap_or(u64::MAX);
+    (min_price <= max_price).then_some(min_price..=max_price)
+}
+
 /// Returns `numerator / denominator` as an amount. `denominator` must not be zero.
 pub(crate) fn divide_rounding_half_up(numerator: u128, denominator: u128) -> Result<u64, DecimalError> {
     let remainder = numerator % denominator;

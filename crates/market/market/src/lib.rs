@@ -38,7 +38,8 @@ pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use day_count::DayCount;
 pub use decimal::{
-    DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
+    DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_price_range, compute_principal,
+    format_amount, parse_amount,
 };
 pub use denomination::DenominationError;
 pub use directory::*;

@@ -52,6 +52,18 @@ impl<'a> Table<'a> {
         Self { columns, rows: Box::new(rows) }
     }
 
+    /// Empties the cells of the columns of `names`.
+    pub fn clear_columns(self, names: &[&str]) -> Self {
+        let indexes = Vec::from_iter(
+            (0..self.columns.len()).filter(|&index| names.contains(&self.columns[index].get_name())),
+        );
+        let rows = self.rows.map(move |mut row| {
+            indexes.iter().for_each(|&index| row[index].clear());
+            row
+        });
+        Self { columns: self.columns, rows: Box::new(rows) }
+    }
+
     /// Writes RFC 4180 with a header row. Text that a spreadsheet would run as a formula gets a leading apostrophe.
     pub fn write_csv(self, output: impl Write) -> io::Result<()> {
         let mut output = io::BufWriter::new(output);

@@ -1,11 +1,11 @@
 //! One trade opened to a third party. Its secrets open no other trade, no change note and no price limit.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Opening, PublicKey, Secret, SignatureBatch, impl_redacted_debug};
 use vireo_market::{
-    CurrencyValue, Market, MemoKey, RankedLine, compute_padding_value,
+    CurrencyValue, Market, MemoKey, RankedLine, compute_padding_value, compute_price_range,
     messages::{MatchNotice, QuotedPrices},
     open_scores,
 };
@@ -14,7 +14,7 @@ use vireo_protocol::{
     TradeEffects, TradeReference,
 };
 use vireo_prover::{RankingWitness, TradeMemo};
-use vireo_reports::{BlockTime, TradeLine, TradeState, Viewer};
+use vireo_reports::{BlockTime, Pricing, TradeLine, TradeState, Viewer};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DisclosureError {
@@ -94,8 +94,8 @@ pub struct DisclosedTrade {
     pub lines: Vec<TradeLine>,
     /// Every quote that the decision lists, the winner first. Empty without an auction.
     pub quotes: Vec<DisclosedQuote>,
-    /// If false, each price is verified only up to the rounding of its line's cash.
-    pub are_prices_exact: bool,
+    /// Present if nothing commits to the prices: for each line, all that give its cash. Its pricing then has the lowest.
+    pub price_ranges: Option<Vec<RangeInclusive<u64>>>,
 }
 
 fn get_trade(receipt: &Receipt) -> Option<(&TradeEffects, Option<&Ranking>)> {
@@ -145,7 +145,7 @@ impl Disclosure {
             }
             Some(_) => return Err(DisclosureError::WrongFinalReceipt),
         };
-        let lines = self.open_lines(effects, configuration, market)?;
+        let mut lines = self.open_lines(effects, configuration, market)?;
         let quotes = match &self.auction {
             Some(auction) => {
                 auction.verify_decision(configuration, &effects.reference, claim_ranking)?;
@@ -160,6 +160,8 @@ impl Disclosure {
         }
         let are_prices_exact =
             self.memo_key.is_some() || quotes.first().is_some_and(|winner| !winner.prices.is_empty());
+        let price_ranges = (!are_prices_exact)
+            .then(|| lines.iter_mut().map(|line| self.widen_price(line, configuration, market)).collect());
         let mode = if claim_ranking.is_some() { Mode::Optimistic } else { Mode::Proven };
         Ok(DisclosedTrade {
             reference: effects.reference,
@@ -168,8 +170,28 @@ impl Disclosure {
             state,
             lines,
             quotes,
-            are_prices_exact,
+            price_ranges,
         })
+    }
+
+    /// Returns the prices that give the cash of `line` under any terms in force, and replaces its own by the lowest.
+    fn widen_price(
+        &self,
+        line: &mut TradeLine,
+        configuration: &Configuration,
+        market: &Market,
+    ) -> RangeInclusive<u64> {
+        let instrument = market.get_instrument_by_assets(&line.assets).expect("the line has a valid pricing");
+        let versions = market.list_terms_in_force(instrument, configuration, self.first_receipt.get_header());
+        let ranges = Vec::from_iter(versions.filter_map(|terms| {
+            let accrued = terms.compute_accrued(line.quantity, line.settlement_date).ok()?;
+            let principal = line.cash.checked_add_signed(-accrued)?;
+            let (price, max_price) = compute_price_range(line.quantity, principal)?.into_inner();
+            Some((Pricing { price, principal, accrued }, max_price))
+        }));
+        line.pricing = ranges.iter().map(|(pricing, _)| *pricing).min_by_key(|pricing| pricing.price);
+        let max_price = ranges.iter().map(|(_, max_price)| *max_price).max();
+        line.pricing.map_or(0, |pricing| pricing.price)..=max_price.unwrap_or(u64::MAX)
     }
 
     fn open_lines(

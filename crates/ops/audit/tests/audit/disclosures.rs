@@ -295,13 +295,22 @@ fn refuse_a_price_that_is_altered_within_the_rounding_of_its_cash() {
 }
 
 #[test]
-#[should_panic(expected = "an altered price verifies")]
-fn refuse_an_altered_price_in_a_disclosure_without_a_memo_key() {
+fn show_only_the_price_range_of_a_disclosure_without_a_memo_key() {
     let mut chain = TestChain::new(TestNetwork::default());
     let mut disclosure =
         Disclosure { auction: None, memo_key: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
-    disclosure.memo.lines[0].price += 1;
-    assert!(verify_disclosure(&chain, &disclosure).is_err(), "an altered price verifies");
+    let (price, original) = (disclosure.memo.lines[0].price, verify_disclosure(&chain, &disclosure).unwrap());
+    // A cent of a million's principal is 10,000 price units.
+    assert_eq!(original.price_ranges, Some(Vec::from([price - 5_000..=price + 4_999])));
+
+    for (offset, is_valid) in [(-5_001, false), (-5_000, true), (1, true), (4_999, true), (5_000, false)] {
+        disclosure.memo.lines[0].price = price.checked_add_signed(offset).unwrap();
+        assert_eq!(
+            verify_disclosure(&chain, &disclosure).ok().as_ref(),
+            is_valid.then_some(&original),
+            "{offset}"
+        );
+    }
 }
 
 #[test]
@@ -313,7 +322,7 @@ fn report_exact_prices_only_with_a_memo_key_or_an_auction() {
         disclosure.memo_key.take_if(|_| !has_memo_key);
         disclosure.auction.take_if(|_| !has_auction);
         let trade = verify_disclosure(&chain, &disclosure).unwrap();
-        assert_eq!(trade.are_prices_exact, has_memo_key || has_auction);
+        assert_eq!(trade.price_ranges.is_none(), has_memo_key || has_auction);
     }
 
     let mut altered = original;
