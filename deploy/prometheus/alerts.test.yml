@@ -143,6 +143,32 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: vireo_issuer_unannounced_coupons{instance="a"}
+        values: 0x60 1x200
+      - series: vireo_gateway_unpaid_coupon_age_seconds{instance="b",stage="announcement"}
+        values: 5+5x261
+      - series: vireo_gateway_unpaid_coupon_age_seconds{instance="b",stage="payment"}
+        values: 0x60 5+5x200
+    alert_rule_test:
+      - { eval_time: 8m, alertname: VireoCouponUnannounced }
+      - { eval_time: 8m, alertname: VireoCouponUnpaid }
+      - eval_time: 20m
+        alertname: VireoCouponUnannounced
+        exp_alerts:
+          - exp_labels: { instance: "a", severity: "warning" }
+            exp_annotations:
+              summary: "a has a due coupon of a corrected bond that no announcement covers"
+              runbook: docs/monitoring.md#vireocouponunannounced
+      - eval_time: 20m
+        alertname: VireoCouponUnpaid
+        exp_alerts:
+          - exp_labels: { instance: "b", stage: "payment", severity: "warning" }
+            exp_annotations:
+              summary: "A coupon of a member of b is waiting for its payment"
+              runbook: docs/monitoring.md#vireocouponunpaid
+
+  - interval: 5s
+    input_series:
       - series: process_open_fds{job="vireo",instance="a"}
         values: 10x60 900x200
       - series: process_max_fds{job="vireo",instance="a"}

@@ -102,6 +102,24 @@ groups:
           summary: "Venue {{ $labels.venue }} has under a fifth of its bond free"
           runbook: docs/monitoring.md#vireobondlow
 
+      - alert: VireoCouponUnannounced
+        expr: vireo_issuer_unannounced_coupons > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has a due coupon of a corrected bond that no announcement covers"
+          runbook: docs/monitoring.md#vireocouponunannounced
+
+      - alert: VireoCouponUnpaid
+        expr: vireo_gateway_unpaid_coupon_age_seconds{stage=~"attestation|payment"} > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A coupon of a member of {{ $labels.instance }} is waiting for its {{ $labels.stage }}"
+          runbook: docs/monitoring.md#vireocouponunpaid
+
       - alert: VireoEvidenceCapNear
         expr: max by (venue) (vireo_venue_evidence_weight_ratio) > 0.9
         for: 5m

@@ -80,6 +80,18 @@ fn pay_a_coupon_and_redeem_a_bond_with_one_command_each() {
     );
     test.run_vireo("statement --member client-2 --output statement");
     assert_eq!(test.read_file("statement/movements.csv").matches("400.00").count(), 3);
+    let (movements, cash_statement) =
+        (test.read_file("statement/movements.csv"), test.read_file("statement/camt.053.xml"));
+    let rows = movements.lines().filter(|row| row.contains(",400.00,"));
+    let mut kinds = Vec::from_iter(rows.map(|row| row.split(',').nth(2).unwrap()));
+    kinds[1..].sort_unstable();
+    assert_eq!(kinds[1..], ["principal", "redemption"]);
+    let (coupon_count, codes) =
+        (movements.matches(",coupon,").count(), cash_statement.replace(char::is_whitespace, ""));
+    let count_entries =
+        |code| codes.matches(&format!("<Cd>SECU</Cd><Fmly><Cd>CUST</Cd><SubFmlyCd>{code}<")).count();
+    assert!(coupon_count > 0);
+    assert_eq!(["INTR", "REDM"].map(count_entries), [coupon_count, 1]);
     test.run_vireo("history export --output history.bin");
     test.run_vireo("audit history.bin --genesis net/genesis.json");
 }

@@ -276,6 +276,24 @@ impl Admission<'_> {
             .ok_or_else(|| IssuerError::Invalid("the payment is not a due redemption at par".to_owned()))
     }
 
+    /// Returns the number of due coupons that [`Self::list_distributions`] shows as unannounced.
+    pub fn count_unannounced_coupons(&self) -> usize {
+        let Signer { market, configuration, .. } = self.signer;
+        let ids = BTreeSet::from_iter(self.book.list_announcements().iter().map(|name| &name.instrument));
+        let corrected_ids = ids.into_iter().filter(|id| market.history.superseded_terms.contains_key(*id));
+        let due_coupons = corrected_ids.flat_map(|id| {
+            let dates =
+                market.list_recorded_coupons(configuration, id).into_iter().map(|record| record.coupon.date);
+            (dates.filter(|date| *date <= market.settlement_date))
+                .map(|date| Distribution { instrument: id.clone(), coupon_date: Some(date) })
+        });
+        let announcements = self.book.get_announcements();
+        (due_coupons.filter(|name| !announcements.contains_key(name)))
+            .filter_map(|name| self.find_recorded_coupon(&name))
+            .filter(|recorded| !market.is_coupon_announced(recorded, announcements))
+            .count()
+    }
+
     /// Returns each announced distribution of bond `id`. If the bond has one and was corrected, the result also has each
     /// recorded coupon that no announcement covers, since the issuer may have meant it by an earlier date.
     pub fn list_distributions(&self, id: &InstrumentId) -> Result<Vec<DistributionStatus>, IssuerError> {

@@ -441,6 +441,16 @@ impl Core for IssuerCore {
     fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
         let count = self.pending.count_operations();
         report.add_gauge("vireo_issuer_pending_operations", "Operations without a final receipt", count);
+        report.add_gauge(
+            "vireo_issuer_unannounced_coupons",
+            "Due coupons of corrected bonds that no announcement covers",
+            self.get_admission().count_unannounced_coupons(),
+        );
+        report.add_gauge(
+            "vireo_issuer_waiting",
+            "1 while the node accepts no operation, after a start or a gap in its reads",
+            usize::from(!self.can_sign()),
+        );
     }
 
     fn is_ready(&self) -> bool {

@@ -15,6 +15,8 @@ use crate::{accounts::AccountIndex, context::Context};
 
 const MAX_REQUESTS: usize = 16;
 const REQUEST_TIMEOUT_MS: u64 = 10_000;
+/// The requests of at least the last 160 s.
+const MAX_TIMED_OUT_REQUESTS: usize = 16 * MAX_REQUESTS;
 
 struct Request {
     account: AccountIndex,
@@ -30,6 +32,8 @@ pub(super) struct Attestations {
     /// Each account with a record time that awaits a request.
     queue: VecDeque<(AccountIndex, u64)>,
     requests: BTreeMap<u64, Request>,
+    /// A timeout only frees a request's slot. Its statements are of final holdings, so a late signature is as valid.
+    timed_out_requests: VecDeque<(u64, Request)>,
 }
 
 /// Returns each entitlement that lacks signatures, with the first range that does.
@@ -45,7 +49,9 @@ fn list_unattested(
 
 impl Attestations {
     pub fn request_missing(&mut self, context: &mut Context) {
-        self.requests.retain(|_, request| context.now_ms < request.deadline_ms);
+        self.timed_out_requests
+            .extend(self.requests.extract_if(.., |_, request| request.deadline_ms <= context.now_ms));
+        self.timed_out_requests.drain(..self.timed_out_requests.len().saturating_sub(MAX_TIMED_OUT_REQUESTS));
         if self.queue.is_empty() {
             for account in 0..context.complete_account_count {
                 for key in list_unattested(context, account)
@@ -113,7 +119,9 @@ impl Attestations {
         request_id: u64,
         signatures: Vec<Signature>,
     ) {
-        let Some(request) = self.requests.get(&request_id) else { return };
+        let find_timed_out =
+            || self.timed_out_requests.iter().find(|(id, _)| *id == request_id).map(|(_, request)| request);
+        let Some(request) = self.requests.get(&request_id).or_else(find_timed_out) else { return };
         if !context.configuration.settlement_nodes.contains(&node)
             || signatures.len() != request.digests.len()
         {
@@ -134,7 +142,9 @@ impl Attestations {
             }
         }
         if is_complete {
-            self.requests.remove(&request_id);
+            let digests = request.digests.clone();
+            self.requests.retain(|_, request| request.digests != digests);
+            self.timed_out_requests.retain(|(_, request)| request.digests != digests);
             self.send_requests(context);
         }
     }

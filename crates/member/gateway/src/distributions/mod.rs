@@ -111,6 +111,39 @@ impl Distributions {
         self.history_byte_count >= self.max_history_byte_count.unwrap_or(MAX_HISTORY_BYTES)
     }
 
+    /// Exports the age of the oldest unpaid coupon in each stage, or 0.
+    pub fn report_metrics(&self, context: &Context, report: &mut vireo_metrics::Report) {
+        let stages = ["pending_trade", "attestation", "announcement", "payment"];
+        let (mut record_times_ms, mut payable_coupons) =
+            (BTreeMap::from(stages.map(|stage| (stage, u64::MAX))), BTreeMap::new());
+        for entitlement in context.accounts.iter().flat_map(|account| &account.entitlements.coupons) {
+            let RecordedCoupon { distribution, issuer, record_time_ms, .. } = &entitlement.coupon;
+            let check_payable = || {
+                (self.announcements.get(issuer))
+                    .is_some_and(|announcements| is_payable(context, announcements, distribution))
+            };
+            let stage = if !entitlement.holding.is_final() {
+                "pending_trade"
+            } else if entitlement.find_unattested_range(&context.configuration).is_some() {
+                "attestation"
+            } else if *payable_coupons.entry(distribution).or_insert_with(check_payable) {
+                "payment"
+            } else {
+                "announcement"
+            };
+            record_times_ms.entry(stage).and_modify(|time_ms| *time_ms = *record_time_ms.min(time_ms));
+        }
+        let now_ms = context.ledger.get_header().map_or(0, |header| header.ledger_time_ms);
+        report.add_gauges(
+            "vireo_gateway_unpaid_coupon_age_seconds",
+            "The ledger time since the record time of the oldest unpaid coupon",
+            "stage",
+            record_times_ms
+                .into_iter()
+                .map(|(stage, time_ms)| (stage, now_ms.saturating_sub(time_ms) as f64 / 1e3)),
+        );
+    }
+
     /// Must precede the application of `receipt` to the account's wallet.
     pub fn observe_receipt(&mut self, context: &mut Context, account: AccountIndex, receipt: &Receipt) {
         self.record_holdings(context, account, receipt.get_header().ledger_time_ms);

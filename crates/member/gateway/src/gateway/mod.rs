@@ -501,6 +501,7 @@ impl Core for GatewayCore {
         self.context.metrics.report_metrics(report);
         self.orders.report_metrics(report);
         self.watcher.report_metrics(report);
+        self.distributions.report_metrics(&self.context, report);
     }
 
     fn is_ready(&self) -> bool {

@@ -15,7 +15,8 @@ use vireo_market::{
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
     ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, PaymentKind, Refusal, Rules, Submission,
-    rpc::OriginRange, wire::Envelope,
+    rpc::{LedgerResponse, OriginRange, ReadResult},
+    wire::{Channel, Envelope},
 };
 use vireo_prover::{
     PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance,
@@ -978,12 +979,67 @@ fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
 }
 
 #[test]
-#[should_panic(expected = "the moved coupon is unpaid")]
-fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
+fn report_a_moved_coupon_as_unannounced_until_the_issuer_announces_it() {
     let mut fixture = create_fixture(1);
+    let read_count = |fixture: &mut Fixture| {
+        fixture.run_for(5_000);
+        read_gauge(fixture.simulation.get_core(fixture.issuer), "vireo_issuer_unannounced_coupons")
+    };
     move_announced_period(&mut fixture);
+    assert_eq!((read_count(&mut fixture), list_unpaid_stages(&fixture)), (2.0, vec!["announcement"]));
 
-    assert_ne!(read_cash(&mut fixture)[1..], [0; 2], "the moved coupon is unpaid");
+    // The correction has also moved the previous coupon past the listing.
+    announce_dated_coupon(&mut fixture, "2027-01-30");
+    assert_eq!(read_count(&mut fixture), 1.0);
+    announce_coupon(&mut fixture);
+
+    assert_eq!((read_count(&mut fixture), list_unpaid_stages(&fixture)), (0.0, vec![]));
+    assert_eq!(list_coupon_statuses(&mut fixture, COUPON_DATE), [(true, 2, Some(0))]);
+}
+
+fn read_gauge(core: &impl vireo_runtime::Core, series: &str) -> f64 {
+    let mut report = vireo_metrics::Report::default();
+    core.report_metrics(0, &mut report);
+    report.encode_text().lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap()
+}
+
+/// Returns the stages in which the second dealer has an unpaid coupon.
+fn list_unpaid_stages(fixture: &Fixture) -> Vec<&'static str> {
+    let core = fixture.simulation.get_core(fixture.best_dealer_gateway);
+    let is_unpaid = |stage: &&str| {
+        read_gauge(core, &format!("vireo_gateway_unpaid_coupon_age_seconds{{stage=\"{stage}\"}}")) > 0.0
+    };
+    ["pending_trade", "attestation", "announcement", "payment"].into_iter().filter(is_unpaid).collect()
+}
+
+#[test]
+fn pay_a_coupon_whose_attestations_all_arrive_after_their_timeout() {
+    let mut fixture = create_fixture(1);
+    let (responses, gateway) = (Rc::new(RefCell::new(Vec::new())), get_gateway(DEALERS[1]));
+    let held_responses = responses.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_held = envelope.peer == gateway
+            && matches!(envelope.decode(), Ok(LedgerResponse::Read { result: ReadResult::Holdings(_), .. }));
+        if is_held && !held_responses.borrow().contains(&(*sender, envelope.payload.clone())) {
+            held_responses.borrow_mut().push((*sender, envelope.payload.clone()));
+            return false;
+        }
+        true
+    });
+    announce_coupon(&mut fixture);
+    roll_date(&mut fixture, COUPON_DATE);
+    fixture.run_for(3_000);
+    let first_responses = responses.borrow().clone();
+    fixture.run_for(12_000);
+    assert_eq!(list_unpaid_stages(&fixture), ["attestation"]);
+
+    for (node, payload) in first_responses {
+        fixture
+            .simulation
+            .send_message(node, Envelope { peer: gateway, channel: Channel::LedgerResponse, payload });
+    }
+
+    assert_eq!(read_cash(&mut fixture)[2], 10 * COUPON_PER_MILLION);
 }
 
 #[test]

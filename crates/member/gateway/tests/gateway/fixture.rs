@@ -95,6 +95,7 @@ pub struct Fixture {
     pub simulation: Simulation,
     pub client_gateway: NodeHandle<MarketFollower<GatewayCore>>,
     pub best_dealer_gateway: NodeHandle<MarketFollower<GatewayCore>>,
+    pub issuer: NodeHandle<MarketFollower<IssuerCore>>,
     pub committee: MemoryCommittee,
     pub network: TestNetwork,
     /// The price that each dealer quotes for every line. A dealer without one does not answer.
@@ -197,7 +198,7 @@ impl Fixture {
             add_decision_node(&mut simulation, &network, &name);
         }
         let (configuration, market) = (network.configuration.clone(), network.market.clone());
-        simulation.add_node(derive_test_key("issuer"), move |startup| {
+        let issuer = simulation.add_node(derive_test_key("issuer"), move |startup| {
             let secret = derive_test_secret("issuer");
             let core = IssuerCore::new(
                 &secret,
@@ -259,6 +260,7 @@ impl Fixture {
             simulation,
             client_gateway: gateways[0],
             best_dealer_gateway: gateways[2],
+            issuer,
             committee,
             network,
             prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),
