@@ -36,10 +36,7 @@ pub struct NetworkArguments {
 
 impl NetworkArguments {
     pub fn load_network(&self) -> Result<NetworkFiles> {
-        let endpoints = Endpoints::load(&self.network)?;
-        let layout = Layout::new(&self.network)?;
-        let configuration = vireo_runtime::read_configuration(layout.get_genesis_file())?;
-        Ok(NetworkFiles { endpoints, layout, configuration, timeout: Duration::from_secs(self.timeout) })
+        NetworkFiles::load(&self.network, Duration::from_secs(self.timeout))
     }
 }
 
@@ -85,6 +82,12 @@ pub struct NetworkFiles {
 }
 
 impl NetworkFiles {
+    pub fn load(directory: &Path, timeout: Duration) -> Result<Self> {
+        let (endpoints, layout) = (Endpoints::load(directory)?, Layout::new(directory)?);
+        let configuration = vireo_runtime::read_configuration(layout.get_genesis_file())?;
+        Ok(Self { endpoints, layout, configuration, timeout })
+    }
+
     pub fn load_market(&self) -> Result<Market> {
         let market = vireo_ceremony::read_latest_market(&self.layout, &self.endpoints)?;
         vireo_market_sync::check_committed_updates(&market, &self.configuration)?;

@@ -8,6 +8,7 @@ use vireo_ceremony::PRICE_PUBLISHER_KEY_NAME;
 use vireo_crypto::SigningKey;
 use vireo_market::{Market, ReferenceData};
 use vireo_market_sync::{Delivery, MarketStore, Publisher, UpdatesFile};
+use vireo_protocol::limits::DECISION_QUORUM;
 use vireo_reports::{
     format_time,
     table::{Column, Table},
@@ -159,10 +160,15 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len())
         })
     };
-    let (market, Delivery { stored_count, holder_count }) = create_publisher(&network)
+    let (market, Delivery { stored_count, holder_count, unconfirmed_venues }) = create_publisher(&network)
         .publish_prices(market, &signing_key, SystemClock.get_unix_time_ms(), count_changes)
         .await?;
     merge_and_save_market(&network, &market)?;
+    anyhow::ensure!(
+        unconfirmed_venues.is_empty(),
+        "the prices are published, but fewer than {DECISION_QUORUM} decision nodes of venues {unconfirmed_venues:?} \
+         have stored them, so those venues can still trade under the earlier collars; run this command again"
+    );
     arguments.format.print_result(
         &json!({
             "price_count": price_count,

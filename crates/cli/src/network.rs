@@ -1,6 +1,10 @@
 //! `vireo network`: test networks, and a directory's nodes, which keep running between commands.
 
-use std::{path::PathBuf, process::ExitCode, time::Instant};
+use std::{
+    path::PathBuf,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use vireo_commands::network::{
@@ -10,10 +14,13 @@ use vireo_harness::{
     network::{Layout, Network, NetworkSpec, Placement, Profile, create_distributed_network, create_network},
     sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
 };
-use vireo_protocol::Parameters;
+use vireo_protocol::{Parameters, RULES_VERSION};
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
-use crate::output::print_text;
+use crate::{change::adoption::replace_rules_1, connection::NetworkFiles, output::print_text};
+
+/// Bounds each step of the adoption of new rules.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum NetworkCommand {
@@ -104,6 +111,12 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     }
     let network = Network::start_detached(directory, &executable).await?;
     let endpoints = network.get_endpoints();
+    let mut files = NetworkFiles::load(directory, ADOPTION_TIMEOUT)?;
+    if replace_rules_1(&mut files).await? {
+        let adoption = files.configuration.list_changes().last().expect("the adoption is a change");
+        network.wait_for_height(adoption.get_header().height).await?;
+        print_text(&format!("Adopted ledger rules {RULES_VERSION}, since rules 1 take no orders"))?;
+    }
     if is_sandbox(endpoints) {
         fund_sandbox(&network).await?;
     }

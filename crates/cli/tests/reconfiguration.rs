@@ -8,6 +8,8 @@ mod http;
 mod market;
 #[path = "reconfiguration/reference_data.rs"]
 mod reference_data;
+#[path = "reconfiguration/rules.rs"]
+mod rules;
 mod support;
 #[path = "reconfiguration/venues.rs"]
 mod venues;
@@ -80,8 +82,8 @@ impl TestNetwork {
         rows.filter_map(|mut cells| cells.next().zip(cells.next())).collect()
     }
 
-    /// Proposes, signs and submits a change, and returns what the operators were shown.
-    fn apply_change(&self, proposal: &str) -> String {
+    /// Proposes and signs a change in `change.json`, and returns what the operators were shown.
+    fn sign_change(&self, proposal: &str) -> String {
         drop(fs::remove_file(self.get_path("change.json")));
         self.run_vireo(&format!("change propose --output change.json {proposal}"));
         let sign = |index| {
@@ -90,6 +92,12 @@ impl TestNetwork {
             )
         };
         let [description, ..] = [0, 1, 2].map(|index| self.run_vireo(&sign(index)));
+        description
+    }
+
+    /// Like [`Self::sign_change`], and submits the change.
+    fn apply_change(&self, proposal: &str) -> String {
+        let description = self.sign_change(proposal);
         let started_at = Instant::now();
         let outcome = self.run_vireo("change submit change.json");
         eprintln!("{proposal:.40}: {:?}\n{outcome}", started_at.elapsed());

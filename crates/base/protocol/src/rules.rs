@@ -57,6 +57,11 @@ impl Rules {
         self.version >= 2
     }
 
+    /// Returns whether a change from rules 1 to these is submitted only after the last trade without a date bound has expired.
+    pub fn records_coupons_at_adoption(self) -> bool {
+        self.version >= 3
+    }
+
     /// Returns whether a quote may have a [`crate::QuoteAuthorization::max_wall_time_ms`].
     pub fn allows_quote_wall_bounds(self) -> bool {
         self.version >= 3

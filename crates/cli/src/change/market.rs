@@ -1,6 +1,6 @@
 //! The changes of the market. The ledger gets a salted digest, and the nodes that may see it get the plaintext.
 
-use std::{path::Path, time::Duration};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
@@ -9,18 +9,14 @@ use vireo_market::{
     Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone, list_market_commitments,
 };
 use vireo_market_sync::{Delivery, read_market};
-use vireo_protocol::{ChangeAction, Configuration, Header, SignedChange, StagedChange};
-use vireo_reports::format_time;
-use vireo_runtime::{Role, SystemClock, WallClock};
+use vireo_protocol::{ChangeAction, Configuration, SignedChange, StagedChange};
+use vireo_runtime::Role;
 
 use super::{
     listings::{InstrumentFileArguments, ListingArguments},
     roll_schedule::{ScheduleArguments, advance_market},
 };
 use crate::{connection::NetworkFiles, market::create_publisher, output::InvalidArgument};
-
-/// The time allowed for the adoption of rules 2 to become final, and for a halt to delay the first record time.
-const ADOPTION_MARGIN_MS: u64 = 600_000;
 
 #[derive(clap::Subcommand)]
 pub enum MarketProposal {
@@ -171,48 +167,16 @@ impl MarketProposal {
 /// Fails if the `update` of the next change would have no effect, and otherwise has the decision nodes store it.
 pub(super) async fn prepare_update(
     network: &NetworkFiles,
-    header: &Header,
     signed: &SignedChange,
     update: &MarketUpdate,
 ) -> Result<StagedChange> {
-    let (number, mut publisher) = (signed.change.number, create_publisher(network));
+    let (number, publisher) = (signed.change.number, create_publisher(network));
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
     if market.get_update_count() == index {
         market.check_update(update)?;
     }
-    if market.is_adoption_incomplete(&network.configuration, Some(header)) {
-        vireo_commands::print_diagnostic!(
-            "Waiting until the trades that were signed under rules 1 have expired"
-        );
-        publisher.timeout += Duration::from_millis(market.get_adoption_overlap_ms());
-    }
     (publisher.stage_update(&market, signed, update).await)
         .with_context(|| format!("change {number} is not submitted, because its market update is not stored"))
-}
-
-/// Fails if the next change, `action`, adopts rules 2 so shortly before a scheduled roll that this may record no holders.
-pub(super) fn check_adoption_time(network: &NetworkFiles, action: &ChangeAction) -> Result<()> {
-    let configuration = &network.configuration;
-    let is_adoption = matches!(action, ChangeAction::AdoptRules(rules) if rules.allows_date_bounds());
-    // A settlement firm's directory has no market.
-    if !is_adoption
-        || configuration.get_rules().allows_date_bounds()
-        || !network.layout.get_market_file().exists()
-    {
-        return Ok(());
-    }
-    let (market, _) = load_market_at(network, configuration.get_change_count())?;
-    let min_unix_ms = SystemClock.get_unix_time_ms() + market.get_adoption_overlap_ms() + ADOPTION_MARGIN_MS;
-    if let Some(unix_ms) = market.get_next_roll_unix_ms().filter(|unix_ms| *unix_ms < min_unix_ms) {
-        let reason = format!(
-            "the scheduled roll at {} may be too early to record the holders of a coupon, expected none before {}; \
-             first postpone it with `schedule-rolls`",
-            format_time(unix_ms),
-            format_time(min_unix_ms)
-        );
-        return Err(InvalidArgument::new("change", reason).into());
-    }
-    Ok(())
 }
 
 /// Saves the update of the final change `number` in the directory, and sends it to every holder of the market.
@@ -227,7 +191,7 @@ pub(super) async fn publish_update(
     let update = (market.get_update_count() == index).then_some(update);
     let market = advance_market(network, market, update.as_slice()).await?;
     let publisher = create_publisher(network);
-    let Delivery { stored_count, holder_count } = (publisher.send_updates(&market, index).await)
+    let Delivery { stored_count, holder_count, .. } = (publisher.send_updates(&market, index).await)
         .with_context(|| {
             format!("change {number} is final, but its market update is not stored; submit it again")
         })?;

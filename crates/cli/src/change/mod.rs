@@ -1,5 +1,6 @@
 //! `vireo change`: propose, sign, submit and list the changes of a running network.
 
+pub mod adoption;
 mod listings;
 mod market;
 mod market_description;
@@ -22,7 +23,8 @@ use vireo_reports::{
 use vireo_runtime::{CHANGES_FILE, read_json, write_changes};
 
 use self::{
-    market::{MarketProposal, check_adoption_time, prepare_update, publish_update, read_signer_market},
+    adoption::wait_for_earlier_trades,
+    market::{MarketProposal, prepare_update, publish_update, read_signer_market},
     market_description::UpdateDescriber,
     proposal::Proposal,
 };
@@ -132,7 +134,6 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
             ((ChangeAction::ChangeMarket { digest: update.compute_digest() }, Vec::new()), Some(update))
         }
     };
-    check_adoption_time(&network, &action)?;
     let change = (network.configuration.create_change(action, addresses))
         .map_err(|error| InvalidArgument::new("change", error))?;
     let market = update.as_ref().map(|_| network.load_market()).transpose()?;
@@ -182,12 +183,11 @@ async fn submit_change(SubmitArguments { files, network, format }: SubmitArgumen
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     roll_schedule::save_rolls(&network).await?;
     if number > network.configuration.get_change_count() {
-        check_adoption_time(&network, &signed.change.action)?;
+        wait_for_earlier_trades(&network, &mut ledger, &signed.change.action).await?;
     }
     let submission = match &update {
         Some(update) if number > network.configuration.get_change_count() => {
-            let header = ledger.read_latest_header().await?;
-            Submission::StagedChange(Box::new(prepare_update(&network, &header, &signed, update).await?))
+            Submission::StagedChange(Box::new(prepare_update(&network, &signed, update).await?))
         }
         _ => Submission::Change(Box::new(signed.clone())),
     };

@@ -311,23 +311,27 @@ async fn check_spent_nullifiers(test: &TestNetwork) {
     ledger.wait_for_events(order_ids.len(), is_duplicate).await;
 }
 
-/// Adopts the latest rules while a claim is pending, and then uses each kind of proof.
-fn check_adopted_rules(test: &TestNetwork) {
+/// Adopts the latest rules, and waits until the gateways have read that change.
+pub fn adopt_rules(test: &TestNetwork) {
     sign_change(test, "adopt-rules");
-    open_claim(test, "straddling");
-    submit_change(test);
+    let height = test.read_json("change submit next.json", 0)["height"].as_u64().unwrap();
+    fs::remove_file(test.get_path("next.json")).unwrap();
+    test.runtime.block_on(test.network.wait_for_height(height)).unwrap();
+}
+
+/// Uses each kind of proof under the adopted rules.
+fn check_adopted_rules(test: &TestNetwork) {
     apply_change(test, "change-calendar --time-zone America/New_York");
 
     assert_eq!(submit_order(test, "adopted", "--mode proven")["status"], "settled");
     settle_challenged_claim(test, "adopted-claim");
-    wait_until(|| read_order(test, "straddling")["status"] == "settled");
     test.run_vireo("issuer deposit --id adopted --to client-2 --asset USD --amount 20");
     test.run_vireo("wallet transfer --id adopted --to client-2 --asset USD --amount 3");
     transfer_cash(test);
     assert_eq!(test.read_json("wallet balances --member client-2", 0)[0]["available"], "123.00");
 
     test.run_vireo("history export --output adopted.bin");
-    assert_eq!(test.read_json(&format!("audit adopted.bin {GENESIS}"), 0)["trade_count"], 7);
+    assert_eq!(test.read_json(&format!("audit adopted.bin {GENESIS}"), 0)["trade_count"], 6);
 }
 
 /// Returns the submissions in `history_file` whose rules name `scheme`.
@@ -362,7 +366,7 @@ fn check_adopted_proof_scheme(test: &TestNetwork) {
     assert_eq!(test.read_json("wallet balances --member client-2", 0)[0]["available"], "177.00");
 
     test.run_vireo("history export --output bits.bin");
-    assert_eq!(test.read_json(&format!("audit bits.bin {GENESIS}"), 0)["trade_count"], 10);
+    assert_eq!(test.read_json(&format!("audit bits.bin {GENESIS}"), 0)["trade_count"], 9);
     let submissions = list_submissions(test, "bits.bin", ProofScheme::Bits);
     assert!(submissions.iter().any(|submission| matches!(submission, Submission::Instructions(_))));
     assert!(submissions.iter().any(|submission| matches!(submission, Submission::Evidence(_))));
@@ -410,6 +414,8 @@ fn open_the_stored_network_and_continue_trading() {
     let stored_order = read_order(&test, "proven");
     assert_eq!(submit_order(&test, "proven", "--mode proven"), stored_order);
     let order = format!("order submit --id new --instrument {BOND} --side buy --quantity 1000");
+    assert!(test.read_json(&order, 1)[0]["detail"].as_str().unwrap().contains("adopt-rules"));
+    adopt_rules(&test);
     assert!(test.read_json(&order, 2)[0]["detail"].as_str().unwrap().contains("no reference_price"));
     publish_first_prices(&test);
     assert_eq!(submit_order(&test, "new", "--mode proven")["status"], "settled");
@@ -424,21 +430,43 @@ fn open_the_stored_network_and_continue_trading() {
     test.network.check_processes().unwrap();
 }
 
+/// Stops the detached nodes, also if the test fails.
+struct DetachedNetwork(TestDirectory);
+
+impl Drop for DetachedNetwork {
+    fn drop(&mut self) {
+        drop(self.0.create_command("network down --directory net").output());
+    }
+}
+
 #[test]
-fn refuse_to_adopt_rules_2_shortly_before_a_scheduled_roll() {
-    let test = unpack_fixture(FIXTURE_FILE).start_network();
-    let schedule_roll = |delay_minutes| {
-        let time = jiff::Timestamp::now() + jiff::SignedDuration::from_mins(delay_minutes);
-        apply_change(&test, &format!("schedule-rolls --at {time}"));
+fn adopt_the_latest_rules_at_network_up_only_with_the_operators_keys() {
+    let network = DetachedNetwork(unpack_fixture(FIXTURE_FILE));
+    let directory = &network.0;
+    let order = format!("order submit --id new --instrument {BOND} --side buy --quantity 1000 --limit 101");
+    let key_files = (2..5).map(|index| format!("operator-{index}.key"));
+    let move_keys = |source: &str, target: &str| {
+        for file in key_files.clone() {
+            let [source, target] = [source, target].map(|name| directory.get_path(name).join(&file));
+            fs::rename(source, target).unwrap();
+        }
     };
-    schedule_roll(9);
-    let expected_text = "too early to record the holders of a coupon";
+    move_keys("net/keys", "");
+    directory.check_error("network up --directory net", 0, "takes no order until its operators submit");
+    assert!(directory.read_json(&order, 1)[0]["detail"].as_str().unwrap().contains("adopt-rules"));
 
-    test.check_error("change propose --output rules.json adopt-rules", 2, expected_text);
+    move_keys("", "net/keys");
+    assert!(directory.run_vireo("network up --directory net").contains("Adopted ledger rules"));
 
-    // The operators may have signed the change long before its submission.
-    let config = NodeConfig::load(test.get_path("net/nodes/settlement-0/config.toml")).unwrap();
-    let configuration = config.load_configuration().unwrap();
+    assert_eq!(directory.read_json(&order, 0)[0]["status"], "settled");
+    assert!(!directory.run_vireo("network up --directory net").contains("Adopted"));
+}
+
+/// An earlier release proposes rules 2, under which a roll in the next seconds would record no holders.
+#[test]
+fn refuse_to_replace_rules_1_by_rules_2() {
+    let test = unpack_fixture(FIXTURE_FILE).start_network();
+    let configuration = test.network.load_configuration().unwrap();
     let action = ChangeAction::AdoptRules(Rules { version: 2, ..configuration.get_rules() });
     let change = SignedChange::new(configuration.create_change(action, Vec::new()).unwrap());
     write_change_file(&test.get_path("rules.json"), change, None::<()>).unwrap();
@@ -447,8 +475,6 @@ fn refuse_to_adopt_rules_2_shortly_before_a_scheduled_roll() {
             "change sign rules.json --key net/keys/operator-{index}.key {GENESIS} --yes"
         ));
     }
-    test.check_error("change submit rules.json", 2, expected_text);
 
-    schedule_roll(60);
-    apply_change(&test, "adopt-rules");
+    test.check_error("change submit rules.json", 1, "propose `adopt-rules` again");
 }

@@ -2,7 +2,7 @@
 //!
 //! `network-47127f6.tar.zst` holds the keys of that network. They protect nothing.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use serde_json::{Value, json};
 use vireo_harness::network::Layout;
@@ -228,6 +228,30 @@ pub fn check_continued_events(test: &TestNetwork) {
     test.run_vireo(&format!("trade verify pending.json {GENESIS} --market net/market.json"));
 }
 
+/// Restores the stored backup, and checks that the command names exactly the controls that it brings back.
+pub fn restore_client_gateway(directory: &TestDirectory) {
+    let output =
+        directory.run_with_status(&format!("backup restore backup --config {CLIENT_GATEWAY}/config.toml"), 0);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    let reports =
+        stderr.lines().filter_map(|line| Some(line.split_once("controls of ")?.1.split_once('.')?.0));
+    assert_eq!(
+        BTreeSet::from_iter(reports),
+        ["client-1: kill switch off, own limits", "client-2: kill switch on, default limits"].into()
+    );
+}
+
+/// Adopts the latest rules while a claim of rules 2 is pending, and trades under them.
+pub fn check_adoption(test: &TestNetwork) {
+    submit_order(test, "straddling", "--mode optimistic --no-wait");
+    wait_until(|| read_order(test, "straddling")["status"] == "pending");
+    adopt_rules(test);
+    assert_eq!(submit_order(test, "adopted", "--mode proven")["status"], "settled");
+    wait_until(|| read_order(test, "straddling")["status"] == "settled");
+    test.run_vireo("history archive --output archive");
+    assert_eq!(test.read_json(&format!("audit archive {GENESIS}"), 0)["trade_count"], 7);
+}
+
 #[test]
 fn open_the_network_of_47127f6_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
@@ -238,13 +262,14 @@ fn open_the_network_of_47127f6_and_continue_trading() {
     assert_eq!(log_on_to_fix(&test, 2), 2);
     check_continued_trading(&test, "60.00", EXPECTED_CASH);
     check_continued_events(&test);
+    check_adoption(&test);
 }
 
 #[test]
 fn restore_a_gateway_backup_of_47127f6_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
     fs::remove_dir_all(directory.get_path(&format!("{CLIENT_GATEWAY}/data"))).unwrap();
-    directory.run_vireo(&format!("backup restore backup --config {CLIENT_GATEWAY}/config.toml"));
+    restore_client_gateway(&directory);
     let test = directory.start_network();
 
     check_stored_answers(&test);

@@ -34,13 +34,14 @@ fn open_the_network_of_fabc5773_and_continue_trading() {
     assert_eq!(log_on_to_fix(&test, 2), 2);
     check_continued_trading(&test, EXPECTED_COUPON_TOTAL, EXPECTED_CASH);
     check_continued_events(&test);
+    check_adoption(&test);
 }
 
 #[test]
 fn restore_a_gateway_backup_of_fabc5773_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
     fs::remove_dir_all(directory.get_path(&format!("{CLIENT_GATEWAY}/data"))).unwrap();
-    directory.run_vireo(&format!("backup restore backup --config {CLIENT_GATEWAY}/config.toml"));
+    restore_client_gateway(&directory);
     let test = directory.start_network();
 
     check_stored_answers(&test);

@@ -481,3 +481,16 @@ fn settle_ex_dividend_and_irregular_bonds_within_their_collars() {
     }
     directory.run_vireo("check output");
 }
+
+#[test]
+fn report_a_publication_as_failed_unless_five_nodes_of_each_venue_store_it() {
+    let test = start_sandbox(0);
+    let command = "market publish-prices --prices prices.csv";
+    fs::write(test.get_path("prices.csv"), format!("instrument_id,reference_price\n{BOND},100\n")).unwrap();
+    ["decision-1-0", "decision-1-1"].iter().for_each(|name| test.network.kill_node(name).unwrap());
+    test.run_vireo(command);
+
+    test.network.kill_node("decision-1-2").unwrap();
+
+    test.check_error(&format!("{command} --timeout 5"), 1, "decision nodes of venues [1]");
+}

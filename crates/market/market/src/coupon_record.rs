@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_protocol::{ChangeAction, Configuration, Header, Rules};
+use vireo_protocol::{ChangeAction, Configuration, Rules};
 
 use crate::{
     BondInstrument, Date, DayCount, Distribution, InstrumentId, Market, MarketChange, UpdateError,
@@ -189,17 +189,13 @@ impl Market {
         if configuration.get_genesis_spec().get_rules().allows_remittances() {
             return 0;
         }
-        let mut changes = configuration.list_changes().iter();
-        let adoption =
-            changes.find(|change| matches!(change.get_change().action, ChangeAction::AdoptRules(_)));
-        adoption
-            .map_or(u64::MAX, |change| change.get_header().ledger_time_ms + self.get_adoption_overlap_ms())
-    }
-
-    /// Returns whether the block after `header` could follow the adoption of rules 2, and yet be too early to record holders.
-    pub fn is_adoption_incomplete(&self, configuration: &Configuration, header: Option<&Header>) -> bool {
-        let first_time_ms = self.find_first_record_time_ms(configuration);
-        first_time_ms != u64::MAX && header.map_or(0, |header| header.ledger_time_ms) < first_time_ms
+        let first_time_ms = configuration.list_changes().iter().find_map(|change| {
+            let ChangeAction::AdoptRules(rules) = change.get_change().action else { return None };
+            let overlap_ms =
+                if rules.records_coupons_at_adoption() { 0 } else { self.get_adoption_overlap_ms() };
+            Some(change.get_header().ledger_time_ms + overlap_ms)
+        });
+        first_time_ms.unwrap_or(u64::MAX)
     }
 
     /// Returns the coupons of bond `id` whose holders are recorded, in order.

@@ -181,6 +181,7 @@ impl<C: MarketCore> MarketFollower<C> {
                 if list_decision_nodes(self.core.get_configuration()).any(|key| key == envelope.peer) =>
             {
                 return self.price_check.handle_report(
+                    now_ms,
                     envelope.peer,
                     published_unix_ms,
                     &self.market,
@@ -234,7 +235,6 @@ impl<C: MarketCore> MarketFollower<C> {
         if !is_final
             && (signed.change.number != configuration.get_change_count() + 1
                 || self.market.is_behind(configuration)
-                || self.market.is_adoption_incomplete(configuration, self.core.get_latest_header())
                 || configuration.check_signed_change(signed).is_err())
         {
             return;

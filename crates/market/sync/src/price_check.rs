@@ -9,6 +9,8 @@ use vireo_protocol::{Configuration, limits::DECISION_QUORUM, wire::Outbox};
 use crate::{MarketMessage, market::list_decision_nodes};
 
 const PROBE_INTERVAL_MS: u64 = 500;
+/// Allows one fetch for the answers to a probe, since a publication can have 1 MB.
+const MIN_FETCH_INTERVAL_MS: u64 = PROBE_INTERVAL_MS / 2;
 
 #[derive(Default)]
 pub(crate) struct PriceCheck {
@@ -16,10 +18,11 @@ pub(crate) struct PriceCheck {
     publisher: Option<PublicKey>,
     /// The time of the publication that each decision node has last reported.
     reported_times_ms: BTreeMap<PublicKey, u64>,
-    /// Each is asked once, so that a node which withholds its publication is passed over.
+    /// Each is asked once while the market has the publication of `own_time_ms`, so that a node which withholds its
+    /// publication is passed over.
     fetched_nodes: BTreeSet<PublicKey>,
-    /// Allows one fetch for each probe, since a publication can have 1 MB.
-    may_fetch: bool,
+    own_time_ms: u64,
+    next_fetch_ms: u64,
     /// `None` once the check has passed.
     next_probe_ms: Option<u64>,
 }
@@ -51,7 +54,7 @@ impl PriceCheck {
     pub fn send_due_probe(&mut self, now_ms: u64, configuration: &Configuration, outbox: &mut Outbox) {
         if self.next_probe_ms.is_some_and(|probe_ms| probe_ms <= now_ms) {
             self.next_probe_ms = Some(now_ms + PROBE_INTERVAL_MS);
-            self.send_probe(configuration, outbox);
+            Self::send_probe(configuration, outbox);
         }
     }
 
@@ -59,23 +62,33 @@ impl PriceCheck {
     pub fn send_poll(&mut self, configuration: &Configuration, outbox: &mut Outbox) {
         if self.next_probe_ms.is_none() {
             self.fetched_nodes.clear();
-            self.send_probe(configuration, outbox);
+            Self::send_probe(configuration, outbox);
         }
     }
 
     /// Sends each decision node an empty list of updates, which it answers with [`MarketMessage::Stored`].
-    fn send_probe(&mut self, configuration: &Configuration, outbox: &mut Outbox) {
-        self.may_fetch = true;
+    fn send_probe(configuration: &Configuration, outbox: &mut Outbox) {
         let probe = MarketMessage::Updates { first_index: u64::MAX, updates: Vec::new() };
         outbox.broadcast(list_decision_nodes(configuration), &probe);
     }
 
     /// Records that the decision node `node` has the publication of `reported_ms`, and fetches it if `market` lacks it.
-    pub fn handle_report(&mut self, node: PublicKey, reported_ms: u64, market: &Market, outbox: &mut Outbox) {
+    pub fn handle_report(
+        &mut self,
+        now_ms: u64,
+        node: PublicKey,
+        reported_ms: u64,
+        market: &Market,
+        outbox: &mut Outbox,
+    ) {
         let (first_index, published_unix_ms) = (market.get_update_count(), market.get_published_unix_ms());
         self.reported_times_ms.insert(node, reported_ms);
-        if reported_ms > published_unix_ms && self.may_fetch && self.fetched_nodes.insert(node) {
-            self.may_fetch = false;
+        if std::mem::replace(&mut self.own_time_ms, published_unix_ms) != published_unix_ms {
+            self.fetched_nodes.clear();
+        }
+        if reported_ms > published_unix_ms && now_ms >= self.next_fetch_ms && self.fetched_nodes.insert(node)
+        {
+            self.next_fetch_ms = now_ms + MIN_FETCH_INTERVAL_MS;
             outbox.send(node, &MarketMessage::Fetch { first_index, published_unix_ms });
         }
     }

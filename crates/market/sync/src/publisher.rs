@@ -6,7 +6,9 @@ use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::{Market, MarketUpdate, ReferenceData};
-use vireo_protocol::{Configuration, SignedChange, StagedChange, limits::DECISION_QUORUM, wire::Outbox};
+use vireo_protocol::{
+    Configuration, SignedChange, StagedChange, VenueId, limits::DECISION_QUORUM, wire::Outbox,
+};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
@@ -23,10 +25,12 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 const BASE_BACKOFF: Duration = Duration::from_millis(500);
 
 /// How many holders of the market have answered. The others fetch from the decision nodes that have.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Delivery {
     pub stored_count: usize,
     pub holder_count: usize,
+    /// The active venues of which fewer than [`DECISION_QUORUM`] decision nodes have answered.
+    pub unconfirmed_venues: Vec<VenueId>,
 }
 
 /// Each method fails unless [`DECISION_QUORUM`] decision nodes answer within `timeout`.
@@ -87,7 +91,8 @@ impl Publisher<'_> {
     /// Publishes the latest reference data with the result of `load_changes`, and returns the market that has it.
     ///
     /// As in Paxos, it first reserves its time at a quorum, which returns its latest data and confirms no earlier publication from
-    /// then on. Each confirmed publication is therefore part of every later one.
+    /// then on. Each confirmed publication is therefore part of every later one. It waits up to `timeout` for every active
+    /// venue, since one in [`Delivery::unconfirmed_venues`] can still match under the earlier collars.
     pub async fn publish_prices(
         &self,
         mut market: Market,
@@ -197,7 +202,9 @@ impl Publisher<'_> {
         let (mut decision_node_count, mut resend_at, mut resend_interval) =
             (0, started_at, FIRST_RESEND_INTERVAL);
         while !unconfirmed_keys.is_empty() {
-            let timeout = if decision_node_count >= DECISION_QUORUM && is_sufficient() {
+            let lacks_venue = matches!(message, MarketMessage::Publication(_))
+                && !self.list_unconfirmed_venues(&unconfirmed_keys).is_empty();
+            let timeout = if decision_node_count >= DECISION_QUORUM && !lacks_venue && is_sufficient() {
                 straggler_timeout
             } else {
                 self.timeout
@@ -225,6 +232,18 @@ impl Publisher<'_> {
             decision_node_count >= DECISION_QUORUM,
             "only {decision_node_count} decision nodes have confirmed, expected at least {DECISION_QUORUM}"
         );
-        Ok(Delivery { stored_count: holder_count - unconfirmed_keys.len(), holder_count })
+        Ok(Delivery {
+            stored_count: holder_count - unconfirmed_keys.len(),
+            holder_count,
+            unconfirmed_venues: self.list_unconfirmed_venues(&unconfirmed_keys),
+        })
+    }
+
+    fn list_unconfirmed_venues(&self, unconfirmed_keys: &BTreeSet<PublicKey>) -> Vec<VenueId> {
+        let venues = (0..).zip(&self.configuration.venues).filter(|(id, venue)| {
+            let confirmed_nodes = venue.decision_nodes.iter().filter(|key| !unconfirmed_keys.contains(key));
+            self.configuration.is_venue_active(*id) && confirmed_nodes.count() < DECISION_QUORUM
+        });
+        venues.map(|(id, _)| id).collect()
     }
 }

@@ -140,3 +140,93 @@ impl Context {
         self.clock.record_sample(self.now_ms, node_index, probe, unix_time_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const NONCE: u64 = 7;
+    const OFFSET_MS: u64 = 1_000_000;
+
+    /// Has `nodes` answer a probe from `sent_ms` at once, on clocks with `offset_ms`. Returns the steps at `received_ms`.
+    fn answer_probe(
+        clock: &mut WallClock,
+        nodes: Range<usize>,
+        [sent_ms, received_ms]: [u64; 2],
+        offset_ms: u64,
+    ) -> Vec<i64> {
+        let (probe, unix_time_ms) = (TimeProbe { nonce: NONCE, sent_ms }, offset_ms.saturating_add(sent_ms));
+        nodes.filter_map(|index| clock.record_sample(received_ms, index, probe, unix_time_ms)).collect()
+    }
+
+    fn create_clock() -> WallClock {
+        let mut clock = WallClock::new(NONCE);
+        assert!(answer_probe(&mut clock, 0..16, [0, 0], OFFSET_MS).is_empty());
+        clock
+    }
+
+    #[test]
+    fn have_no_time_until_a_quorum_has_answered_a_probe_of_this_process() {
+        let mut clock = WallClock::new(NONCE);
+        answer_probe(&mut clock, 0..10, [0, 0], OFFSET_MS);
+        clock.record_sample(0, 10, TimeProbe { nonce: NONCE + 1, sent_ms: 0 }, OFFSET_MS);
+        assert_eq!(clock.get_time_ms(0), None);
+
+        answer_probe(&mut clock, 10..11, [0, 0], OFFSET_MS);
+
+        assert_eq!(clock.get_time_ms(60_000), Some(OFFSET_MS + 60_000));
+    }
+
+    #[test]
+    fn follow_a_step_forward_of_six_nodes_and_a_step_back_of_eleven() {
+        for (node_count, delta_ms, is_followed) in
+            [(5, 30_000, false), (6, 30_000, true), (10, -30_000, false), (11, -30_000, true)]
+        {
+            // The other nodes' samples are recent in one case, and too old in the other.
+            for now_ms in [1_000, 60_000] {
+                let (mut clock, offset_ms) = (create_clock(), OFFSET_MS.saturating_add_signed(delta_ms));
+
+                let steps_ms = answer_probe(&mut clock, 0..node_count, [now_ms; 2], offset_ms);
+
+                assert_eq!(steps_ms, Vec::from_iter(is_followed.then_some(delta_ms)));
+                assert_eq!(clock.get_time_ms(0), Some(if is_followed { offset_ms } else { OFFSET_MS }));
+            }
+        }
+    }
+
+    #[test]
+    fn ignore_five_nodes_with_extreme_clocks_while_five_others_are_silent() {
+        for offset_ms in [0, u64::MAX] {
+            let mut clock = WallClock::new(NONCE);
+            for now_ms in [0, 1_000, 60_000] {
+                assert!(answer_probe(&mut clock, 0..5, [now_ms; 2], offset_ms).is_empty());
+                assert!(answer_probe(&mut clock, 5..11, [now_ms; 2], OFFSET_MS).is_empty());
+                assert_eq!(clock.get_time_ms(0), Some(OFFSET_MS));
+            }
+        }
+    }
+
+    #[test]
+    fn take_no_answer_that_a_pause_has_delayed_for_a_step_back() {
+        let mut clock = create_clock();
+
+        assert!(answer_probe(&mut clock, 0..16, [1_000, 31_000], OFFSET_MS).is_empty());
+
+        assert_eq!(clock.get_time_ms(0), Some(OFFSET_MS));
+    }
+
+    #[test]
+    fn correct_a_delayed_first_answer_and_a_drift_without_a_step() {
+        let mut clock = WallClock::new(NONCE);
+        answer_probe(&mut clock, 0..16, [0, 4_000], OFFSET_MS);
+        assert_eq!(clock.get_time_ms(0), Some(OFFSET_MS - 4_000));
+
+        for (now_ms, offset_ms) in [(5_000, OFFSET_MS), (6_000, OFFSET_MS + MAX_DRIFT_MS), (7_000, OFFSET_MS)]
+        {
+            assert!(answer_probe(&mut clock, 0..16, [now_ms; 2], offset_ms).is_empty());
+            assert_eq!(clock.get_time_ms(0), Some(offset_ms));
+        }
+    }
+}

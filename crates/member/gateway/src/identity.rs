@@ -122,10 +122,14 @@ pub(crate) fn check_repetition(
         None => trade.is_some_and(|(market, trade)| is_honoured(market, order, trade)),
     };
     is_equal.then_some(()).ok_or_else(|| {
-        ApiError::new(
-            ErrorCode::Conflict,
-            format!("order_id {:?} is in use with other arguments", order.order_id),
-        )
+        let mut message = format!("order_id {:?} is in use with other arguments", order.order_id);
+        if fingerprint.is_some() && order.dealers.len() > MAX_PERMUTED_DEALERS {
+            message += &format!(
+                ", or an earlier release has stored it with its over {MAX_PERMUTED_DEALERS} dealers in another sequence, \
+                 which a repeat must keep"
+            );
+        }
+        ApiError::new(ErrorCode::Conflict, message)
     })
 }
 
@@ -210,8 +214,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the repeat conflicts")]
-    fn accept_a_sorted_repeat_of_an_order_that_was_stored_with_six_unsorted_dealers() {
-        assert!(is_repetition("fedcba", "abcdef"), "the repeat conflicts");
+    fn name_the_sequence_of_dealers_as_a_cause_of_a_conflict_only_for_more_than_five() {
+        for (stored_dealers, dealers, is_cause_expected) in
+            [("fedcba", "abcdef", true), ("edcba", "abcdf", false)]
+        {
+            let fingerprint = Some(hash_terms(create_order(stored_dealers)));
+            let error = check_repetition(&create_order(dealers), fingerprint, None).unwrap_err();
+            assert_eq!(error.code, ErrorCode::Conflict);
+            assert_eq!(error.message.contains("dealers in another sequence"), is_cause_expected, "{error}");
+        }
     }
 }

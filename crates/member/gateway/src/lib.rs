@@ -39,4 +39,4 @@ pub use context::Completion;
 pub use gateway::GatewayCore;
 pub use node::run_gateway_node;
 pub use orders::{is_bond_corrected, validate_order};
-pub use storage::{abandon_open_orders, check_log_segments};
+pub use storage::{abandon_open_orders, check_log_segments, read_stored_controls};

@@ -6,6 +6,7 @@
 //! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
 //! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
+mod controls;
 mod version3;
 mod writer;
 
@@ -18,6 +19,7 @@ use vireo_protocol::{NetworkId, Nullifier, wire::encode};
 use vireo_runtime::{EntryGeneration, Log, check_segments};
 use vireo_wallet::{Funds, Wallet};
 
+pub use self::controls::read_stored_controls;
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
     api::{Controls, Failure, NewOrder},
@@ -226,15 +228,19 @@ pub fn check_log_segments(data_directory: &Path) -> anyhow::Result<()> {
     })
 }
 
-/// Restores the state of `entries` into components that are new.
-pub(crate) fn recover_state(
-    entries: &[Vec<u8>],
-    context: &mut Context,
-    orders: &mut Orders,
-    watcher: &mut Watcher,
-) -> anyhow::Result<()> {
+/// The last complete checkpoint of a log, and the changes after it.
+struct StoredLog {
+    checkpoint: Vec<u8>,
+    /// `None` if the log has no checkpoint.
+    checkpoint_version: Option<u32>,
+    /// Each with its version, newest first.
+    change_lists: Vec<(u32, Vec<LogRecord>)>,
+    generation: u64,
+}
+
+fn read_log(entries: &[Vec<u8>], network_id: NetworkId) -> anyhow::Result<StoredLog> {
     let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
-    let (mut checkpoint_version, mut generation) = (LOG_VERSION, 0);
+    let (mut checkpoint_version, mut generation) = (None, 0);
     for entry in entries.iter().rev() {
         let mut body = &entry[..];
         let header = EntryHeader::deserialize(&mut body).context("a log entry has no header")?;
@@ -244,7 +250,6 @@ pub(crate) fn recover_state(
             header.version,
             version3::VERSION
         );
-        let network_id = *context.configuration.get_network_id();
         ensure!(
             header.network_id == network_id,
             "the log is of network {}, expected {network_id}",
@@ -255,7 +260,7 @@ pub(crate) fn recover_state(
             break;
         }
         if header.kind == EntryKind::LastCheckpointPart {
-            (checkpoint_generation, checkpoint_version) = (Some(header.generation), header.version);
+            (checkpoint_generation, checkpoint_version) = (Some(header.generation), Some(header.version));
         }
         // A part that follows the last complete checkpoint belongs to one that a crash has interrupted.
         if header.kind == EntryKind::Changes {
@@ -265,9 +270,20 @@ pub(crate) fn recover_state(
         }
     }
     parts.reverse();
-    let checkpoint = parts.concat();
-    if checkpoint_generation.is_some() {
-        restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, watcher);
+    Ok(StoredLog { checkpoint: parts.concat(), checkpoint_version, change_lists, generation })
+}
+
+/// Restores the state of `entries` into components that are new.
+pub(crate) fn recover_state(
+    entries: &[Vec<u8>],
+    context: &mut Context,
+    orders: &mut Orders,
+    watcher: &mut Watcher,
+) -> anyhow::Result<()> {
+    let StoredLog { checkpoint, checkpoint_version, change_lists, generation } =
+        read_log(entries, *context.configuration.get_network_id())?;
+    if let Some(version) = checkpoint_version {
+        restore_checkpoint(decode_checkpoint(version, &checkpoint)?, context, orders, watcher);
     }
     context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
     let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);

@@ -211,6 +211,13 @@ impl Network {
 
     /// Waits until every current node that runs on this machine reports that it is ready. Fails as soon as one exits.
     pub async fn wait_until_ready(&self) -> Result<()> {
+        self.wait_for_height(0).await
+    }
+
+    /// Like [`Self::wait_until_ready`], and each of those nodes that follows the ledger must have block `min_height`.
+    pub async fn wait_for_height(&self, min_height: u64) -> Result<()> {
+        let is_ready =
+            |status: &Status| status.is_ready && status.height.is_none_or(|height| height >= min_height);
         let deadline = Instant::now() + READY_TIMEOUT;
         let mut probe = StatusProbe::start(self.endpoints.create_address_book()).await?;
         let memberships = self.list_memberships()?;
@@ -221,7 +228,7 @@ impl Network {
                 .filter(|((_, state), membership)| {
                     **membership == Membership::Current && state.lock().process.is_some()
                 })
-                .filter(|((node, _), _)| !probe.get_status(&node.key).is_some_and(|status| status.is_ready))
+                .filter(|((node, _), _)| !probe.get_status(&node.key).as_ref().is_some_and(is_ready))
                 .map(|((node, _), _)| (node.key, node.name.as_str()))
                 .unzip();
             if keys.is_empty() {
@@ -233,7 +240,7 @@ impl Network {
                 names.len(),
                 names[..names.len().min(MAX_NAMES_IN_ERROR)].join(", ")
             );
-            probe.request_statuses(&keys, READY_POLL_INTERVAL, |status| status.is_ready).await;
+            probe.request_statuses(&keys, READY_POLL_INTERVAL, is_ready).await;
         }
     }
 

@@ -34,6 +34,7 @@ struct AuthorizedTrade {
     claim: Option<(Ranking, u16)>,
     expiry_ms: u64,
     date_bound: Option<vireo_protocol::DateBound>,
+    quote_max_wall_time_ms: Option<u64>,
 }
 
 /// A certified decision whose ranking is proved.
@@ -241,7 +242,13 @@ impl Verifier<'_> {
             };
             let (effects, expiry_ms) =
                 (derive_effects(reference, trade, &values), order.expiry_ms.min(quote.expiry_ms));
-            trades.push(AuthorizedTrade { effects, claim, expiry_ms, date_bound: order.date_bound });
+            trades.push(AuthorizedTrade {
+                effects,
+                claim,
+                expiry_ms,
+                date_bound: order.date_bound,
+                quote_max_wall_time_ms: quote.max_wall_time_ms,
+            });
         }
         self.verify_proof(&compute_batch_context(&batch_digest, &batch.instructions), &batch.proof)?;
         let key_sets = batch.revisions.list_key_sets(venue).into_iter().chain(venues.into_values()).collect();
@@ -511,5 +518,12 @@ fn compare_trades(
             header.change_count <= bound.max_change_count && header.wall_time_ms <= bound.max_wall_time_ms
         });
         require!(context, P10, is_within_bound, "order {nullifier:.16} traded after its date_bound");
+        let is_quote_live = trade.quote_max_wall_time_ms.is_none_or(|max_ms| header.wall_time_ms <= max_ms);
+        require!(
+            context,
+            P10,
+            is_quote_live,
+            "order {nullifier:.16} traded after its quote's max_wall_time_ms"
+        );
     }
 }

@@ -450,10 +450,10 @@ fn settle_every_order_across_a_scheduled_roll_and_roll_no_earlier() {
     assert_eq!(dates[35..], ["2027-02-01"; 25]);
 }
 
-/// Returns the state of an order outside the published collar, from a gateway that starts without that publication.
+/// Returns the state of an order outside the published collar, from a gateway that has missed that publication.
 ///
 /// Five decision nodes of each of the first `venue_count` venues have stored it.
-fn submit_order_after_missed_publication(venue_count: VenueId) -> OrderState {
+fn submit_order_after_missed_publication(venue_count: VenueId, is_restarted: bool) -> OrderState {
     let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
     let publisher = derive_test_keys("publisher").signing_key;
     change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
@@ -475,7 +475,9 @@ fn submit_order_after_missed_publication(venue_count: VenueId) -> OrderState {
     });
     fixture.run_for(100);
 
-    fixture.simulation.restart_node(gateway);
+    if is_restarted {
+        fixture.simulation.restart_node(gateway);
+    }
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
     fixture.run_for(2_000);
     fixture.simulation.set_message_filter(|_, _| true);
@@ -486,13 +488,50 @@ fn submit_order_after_missed_publication(venue_count: VenueId) -> OrderState {
 
 #[test]
 fn sign_no_outdated_collar_after_a_start_that_missed_the_publication() {
-    let state = submit_order_after_missed_publication(2);
+    let state = submit_order_after_missed_publication(2, true);
     assert_eq!(state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
 }
 
 #[test]
+fn trade_under_no_outdated_collar_of_a_running_gateway_that_missed_the_publication() {
+    let state = submit_order_after_missed_publication(2, false);
+    assert_eq!(state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
+}
+
+/// Returns the state of an order without a limit, during whose auction the collar moves to 1% around `price`.
+fn publish_during_auction(price: &str) -> OrderState {
+    let mut fixture = Fixture::new_funded(1);
+    let publisher = derive_test_keys("publisher").signing_key;
+    change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
+    let encoded_price = fixture.get_bond().parse_price(price).unwrap();
+    let price = ReferencePrice { encoded_price, collar_percent: Collar::from_percent(1) };
+    let data = ReferenceData { prices: [(BOND_ID.parse().unwrap(), price)].into(), ..Default::default() };
+    let publication =
+        MarketMessage::Publication(fixture.network.market.sign_publication(data, 1, &publisher).into());
+    // The auction waits for this dealer's timeout.
+    fixture.prices.remove(DEALERS[0]);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(300);
+    for (venue, index) in (0..2).flat_map(|venue| (0..5).map(move |index| (venue, index))) {
+        let envelope = Envelope::new(get_decision_node(venue, index), &publication);
+        fixture.simulation.send_message(publisher.get_public_key(), envelope);
+    }
+    let state = fixture.wait_for_state("a", OrderStatus::is_final);
+    let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
+    let is_repeated = fixture.events.iter().filter(is_request).count() > DEALERS.len();
+    assert_eq!(is_repeated, !matches!(state, OrderState::Traded(_)));
+    state
+}
+
+#[test]
+fn void_a_match_for_a_publication_during_its_auction_only_outside_the_new_collar() {
+    assert!(matches!(publish_during_auction("100"), OrderState::Traded(_)));
+    assert!(matches!(publish_during_auction("98"), OrderState::Failed { .. }));
+}
+
+#[test]
 fn sign_no_outdated_collar_after_a_start_beside_a_venue_that_missed_the_publication() {
-    let state = submit_order_after_missed_publication(1);
+    let state = submit_order_after_missed_publication(1, true);
     assert!(!matches!(state, OrderState::Traded(_)), "the order has traded outside the published collar");
 }
 

@@ -1148,14 +1148,15 @@ fn pay_the_coupon_on_more_notes_than_one_attestation_covers() {
 fn create_fixture_under_rules_1() -> (Fixture, ChangeAction) {
     let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
     let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
-    let adoption = ChangeAction::AdoptRules(Rules { version: 2, ..spec.get_rules() });
+    let adoption =
+        ChangeAction::AdoptRules(Rules { version: vireo_protocol::RULES_VERSION, ..spec.get_rules() });
     let mut fixture = Fixture::from_genesis(1, spec, false).fund_members();
     fixture.run_for(12_000);
     (fixture, adoption)
 }
 
 #[test]
-fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
+fn stage_a_roll_that_records_holders_directly_after_an_adoption() {
     let (mut fixture, adoption) = create_fixture_under_rules_1();
     commit_change(&mut fixture, adoption, &[]);
     fixture.run_for(2_000);
@@ -1164,7 +1165,7 @@ fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
     let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
     let message =
         MarketMessage::Stage { signed: Box::new(fixture.network.sign_change(action, Vec::new())), update };
-    assert!((0..1_000).any(|_| !ask_node(&mut fixture, "operator-0", &message).is_empty()));
+    assert!(!ask_node(&mut fixture, "operator-0", &message).is_empty());
 
     commit_update(&mut fixture, roll);
     announce_coupon(&mut fixture);
@@ -1173,8 +1174,7 @@ fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
 }
 
 #[test]
-#[should_panic(expected = "no date roll of this network has recorded the holders")]
-fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2() {
+fn announce_a_coupon_whose_record_time_directly_follows_an_adoption() {
     let (mut fixture, adoption) = create_fixture_under_rules_1();
     schedule_coupon_roll(&mut fixture);
     commit_change(&mut fixture, adoption, &[]);
@@ -1182,6 +1182,8 @@ fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2(
     let distribution =
         Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
     call_issuer(&mut fixture, IssuerCall::Announce(distribution)).unwrap();
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
 }
 
 fn list_withdrawals(fixture: &mut Fixture) -> Vec<Movement> {

@@ -3,6 +3,7 @@
 mod changes;
 mod claim_defence;
 mod client;
+mod clock_steps;
 mod controls;
 mod cover_prices;
 mod deadlines;

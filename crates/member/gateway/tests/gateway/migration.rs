@@ -323,9 +323,9 @@ fn restore_a_copied_failure_whose_tag_is_below_those_of_a_version_4_checkpoint()
     assert_eq!(fixture.submit_order(&create_test_order("a")).unwrap().status.state, expected);
 }
 
+/// Those controls have no version, so no gateway can tell that backup from the latest disk.
 #[test]
-#[should_panic(expected = "the backup has brought back its kill switch")]
-fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgrade() {
+fn report_the_controls_that_a_version_4_backup_brings_back_after_their_removal() {
     let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
     let (network_id, client) =
         (*fixture.network.configuration.get_network_id(), derive_test_keys(CLIENT).get_account());
@@ -334,18 +334,28 @@ fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgr
         encode(&(4u32, network_id, 0u64, 0u8, changes))
     });
     let mut read_kill_switch = |entries: Vec<Vec<u8>>| {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, _) = vireo_runtime::Log::open(directory.path().join("log")).unwrap();
+        for entry in &entries {
+            log.append(entry, 0).unwrap();
+        }
+        log.sync().unwrap();
+        drop(log);
+        let reported = vireo_gateway::read_stored_controls(directory.path(), network_id).unwrap();
         fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
         fixture.simulation.restart_node(gateway);
         fixture.run_for(1_000);
         match fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }) {
-            Ok(Reply::Controls(controls)) => controls.is_kill_switch_on,
+            Ok(Reply::Controls(controls)) => {
+                (controls.is_kill_switch_on, Vec::from_iter(reported.into_keys()))
+            }
             reply => panic!("unexpected reply {reply:?}"),
         }
     };
 
-    assert!(!read_kill_switch(vec![backup_entry.clone(), later_entry]));
+    assert_eq!(read_kill_switch(vec![backup_entry.clone(), later_entry]), (false, Vec::new()));
 
-    assert!(!read_kill_switch(vec![backup_entry]), "the backup has brought back its kill switch");
+    assert_eq!(read_kill_switch(vec![backup_entry]), (true, vec![client]));
 }
 
 #[test]
