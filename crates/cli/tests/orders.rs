@@ -219,7 +219,11 @@ fn apply_no_row_of_a_file_again_under_a_rewritten_id_and_none_of_a_truncated_fil
         let check_rows = |rows: &[(&str, u32)], options: &str, expected_status, expected_text: &str| {
             let rows: String = rows.iter().map(|(id, amount)| format!("\n{id},{terms},{amount}")).collect();
             fs::write(test.get_path("rows.csv"), format!("{header}{rows}")).unwrap();
-            test.check_error(&format!("{command} rows.csv {options}"), expected_status, expected_text);
+            test.check_error(
+                format!("{command} rows.csv {options}").trim_end(),
+                expected_status,
+                expected_text,
+            );
         };
         let original = [("Zürich-1", 1_000), ("1-Jänner", 1_000)];
         check_rows(&original[..1], "--row-count 2", 2, "has 1 data rows, but --row-count is 2");

@@ -7,6 +7,7 @@ use std::{
 };
 
 use vireo_crypto::ProofScheme;
+use vireo_market::{MAX_MEMBERS_PER_GATEWAY, MemberRole};
 use vireo_workload::{InputError, TableOptions, Workload};
 
 use super::{BALANCES_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
@@ -61,6 +62,10 @@ pub enum InvalidReplay {
     ScenarioNeedsNewNetwork(&'static str),
     #[error("scenario.toml, {0}")]
     Scenario(String),
+    #[error(
+        "a gateway of the profile would have {0} members, expected at most {MAX_MEMBERS_PER_GATEWAY}; choose a profile with more gateways"
+    )]
+    TooManyMembers(usize),
     #[error("the output directory {} is not a directory", .0.display())]
     OutputNotDirectory(PathBuf),
     #[error("{} exists already; remove the earlier run or choose another output directory", .0.display())]
@@ -116,6 +121,14 @@ impl ReplayPlan {
             return Err(InvalidReplay::Speed(options.speed));
         }
         check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
+        for role in [MemberRole::Dealer, MemberRole::Client] {
+            let member_count = workload.members.iter().filter(|member| member.role == role).count();
+            let hosted_count = member_count.div_ceil(profile.get_gateway_count(role));
+            if hosted_count > MAX_MEMBERS_PER_GATEWAY && matches!(options.network, NetworkChoice::New { .. })
+            {
+                return Err(InvalidReplay::TooManyMembers(hosted_count));
+            }
+        }
         check_output_unused(&options)?;
         workload.complete_reference_data();
         // A running network has reference prices of its own, or none.
