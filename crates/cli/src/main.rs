@@ -26,7 +26,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use vireo_commands::{
     VERSION, backup::BackupCommand, ceremony::CeremonyArguments, console, node::NodeArguments,
-    output::INVALID_INPUT_STATUS,
+    output::INVALID_INPUT_STATUS, recovery,
 };
 use vireo_gateway::api::{ApiError, ErrorCode};
 use vireo_harness::{bench::InvalidBench, replay::InvalidReplay};
@@ -101,6 +101,9 @@ enum Command {
     /// Back up or restore the data or the keys of any node
     #[command(subcommand)]
     Backup(BackupCommand),
+    /// Restart a ledger that has lost more than five settlement disks, as docs/recovery.md describes
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
     /// Run one node until SIGTERM
     Node(NodeArguments),
     /// Run one node with injected faults until SIGTERM
@@ -141,6 +144,7 @@ fn run_command(command: Command) -> ExitCode {
         Command::Audit(arguments) => audit::history::run_audit(arguments),
         Command::Ceremony(arguments) => ceremony::run_command(arguments).map(|()| ExitCode::SUCCESS),
         Command::Console(arguments) => console::run_console(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Recovery(command) => recovery::run_command(command).map(|()| ExitCode::SUCCESS),
         Command::Backup(command) => {
             vireo_commands::backup::run_command(command, backup::check_data, backup::prepare_data)
                 .map(|()| ExitCode::SUCCESS)

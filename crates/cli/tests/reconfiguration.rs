@@ -18,7 +18,6 @@ use std::{
     collections::BTreeMap,
     fs,
     io::{BufRead, BufReader},
-    net::{Ipv4Addr, TcpListener},
     process::Stdio,
     time::Instant,
 };
@@ -30,23 +29,10 @@ use vireo_harness::{
 };
 use vireo_workload::Workload;
 
-use self::support::{KillOnDrop, TIMEOUT, TestDirectory, TestNetwork, wait_until};
+use self::support::{KillOnDrop, TIMEOUT, TestDirectory, TestNetwork, reserve_ports, wait_until};
 
 const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 10000\nresponse_window_ms = 30000\n\
                         quote_timeout_ms = 4000\n";
-/// Below the ephemeral range and the ports of test networks.
-const EXTRA_PORTS: std::ops::Range<u16> = 11_000..12_000;
-
-/// Returns `count` free ports, with a socket that keeps other tests from choosing them.
-fn reserve_ports(count: u16) -> (TcpListener, std::ops::Range<u16>) {
-    const BLOCK_PORT_COUNT: usize = 50;
-    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
-    let reserve_block = |first_port: u16| {
-        let (reservation, ports) = (bind_port(first_port).ok()?, first_port + 1..first_port + 1 + count);
-        ports.clone().all(|port| bind_port(port).is_ok()).then_some((reservation, ports))
-    };
-    EXTRA_PORTS.step_by(BLOCK_PORT_COUNT).find_map(reserve_block).unwrap()
-}
 
 impl TestNetwork {
     fn start(seconds: u32) -> Self {

@@ -13,6 +13,7 @@ use vireo_commands::{
     network::{ControlCommand, DirectoryArgument, print_start_summary, run_until_interrupted},
     node::NodeArguments,
     output::{INVALID_INPUT_STATUS, InvalidArgument, print_text},
+    recovery,
 };
 use vireo_crypto::{PublicKey, Secret};
 use vireo_deployment::Network;
@@ -43,6 +44,9 @@ enum Command {
     /// Back up or restore the data or the keys of a node
     #[command(subcommand)]
     Backup(BackupCommand),
+    /// Restart a ledger that has lost more than five settlement disks, as docs/recovery.md describes
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
 }
 
 #[derive(Subcommand)]
@@ -129,6 +133,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Network(command) => return run_network_command(command),
         Command::Change(ChangeCommand::Sign(arguments)) => sign_change(&arguments)?,
         Command::Console(arguments) => run_console(&arguments)?,
+        Command::Recovery(command) => recovery::run_command(command)?,
         Command::Backup(command) => backup::run_command(
             command,
             |_, _| Ok(()),

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
 
-use crate::{GenesisError, NetworkId, Operators, ReceiptError, Venue, VenueId};
+use crate::{GenesisError, HeaderId, NetworkId, Operators, ReceiptError, Venue, VenueId};
 
 /// The number of the change that gave a venue's committee its keys, or 0 for those of the genesis file.
 pub type Revision = u32;
@@ -86,6 +86,26 @@ pub enum ChangeAction {
     },
     /// A submission that names earlier rules stays valid, so that trades and disputes in flight complete.
     AdoptRules(crate::Rules),
+    /// Forms a block by itself, outside consensus, and ends the epoch with it.
+    RecoverCommittee(RecoverCommittee),
+}
+
+impl ChangeAction {
+    pub fn ends_epoch(&self) -> bool {
+        matches!(self, Self::ReplaceSettlementNode { .. } | Self::RecoverCommittee(_))
+    }
+}
+
+/// Restarts a ledger that has halted for good, since more than five settlement nodes have lost their disks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverCommittee {
+    /// The only header that the change's block can follow.
+    pub parent: HeaderId,
+    /// The index and the new key of each node that is no survivor, in ascending order of index.
+    pub replacements: Vec<(u8, PublicKey)>,
+    /// Whether fewer than six survivors vouch for `parent`, so that final receipts may be lost.
+    pub is_loss_accepted: bool,
 }
 
 /// Where a node that a change introduces listens, as `host:port`.
@@ -179,6 +199,12 @@ pub enum ChangeError {
     InvalidSignature(PublicKey),
     #[error("index must be below {node_count}, got {index}")]
     IndexOutOfRange { index: u8, node_count: usize },
+    #[error("the indexes of a recovery's replacements must ascend")]
+    UnorderedReplacements,
+    #[error("a recovery replaces {actual} nodes, the limit is {max}")]
+    TooManyReplacements { max: usize, actual: usize },
+    #[error("the recovery names another parent than that of its block at height {height}")]
+    WrongRecoveryParent { height: u64 },
     #[error("venue {0} does not exist or is retired")]
     InactiveVenue(VenueId),
     #[error("the new venue has id {actual}, expected {expected}")]

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 
 use crate::{
-    Change, ChangeAction, ChangeError, Event, GenesisError, GenesisSpec, Header, KeySet, NetworkId,
+    Change, ChangeAction, ChangeError, Event, GenesisError, GenesisSpec, Header, HeaderId, KeySet, NetworkId,
     NodeAddress, Operators, Receipt, Revision, SignedChange, Venue, VenueCommittee, VenueId, VenueRevisions,
-    limits::{MAX_ADDRESS_BYTES, MAX_OVERLAP_MS, SETTLEMENT_NODE_COUNT},
+    limits::{MAX_ADDRESS_BYTES, MAX_OVERLAP_MS, SETTLEMENT_NODE_COUNT, SETTLEMENT_WEAK_QUORUM},
 };
 
 /// The heights for which one settlement committee is responsible.
@@ -252,6 +252,12 @@ impl Configuration {
             return Ok(false);
         }
         self.check_signed_change(signed)?;
+        let &Header { height, parent, .. } = receipt.get_header();
+        if let ChangeAction::RecoverCommittee(recovery) = &signed.change.action
+            && recovery.parent != (HeaderId { height: height.saturating_sub(1), digest: parent })
+        {
+            return Err(ChangeError::WrongRecoveryParent { height });
+        }
         receipt.verify(self, rng).map_err(|source| ChangeError::InvalidReceipt { number, source })?;
         self.append_change(CertifiedChange(receipt))?;
         Ok(true)
@@ -303,11 +309,13 @@ impl Configuration {
         self.current = self.compute_next_spec(change)?;
         self.node_keys.extend(change.addresses.iter().map(|address| address.key));
         match change.action {
-            ChangeAction::ReplaceSettlementNode { .. } => self.epochs.push(Epoch {
-                number: self.epochs.len() as u32,
-                base: Some(*certified.get_header()),
-                settlement_nodes: self.current.settlement_nodes,
-            }),
+            ChangeAction::ReplaceSettlementNode { .. } | ChangeAction::RecoverCommittee(_) => {
+                self.epochs.push(Epoch {
+                    number: self.epochs.len() as u32,
+                    base: Some(*certified.get_header()),
+                    settlement_nodes: self.current.settlement_nodes,
+                })
+            }
             ChangeAction::AddVenue { venue, .. } => {
                 self.add_key_sets(venue, &VenueCommittee::ALL, change.number);
             }
@@ -367,6 +375,21 @@ impl Configuration {
             ChangeAction::ReplaceSettlementNode { index, key } => {
                 replace_key(&mut spec.settlement_nodes, index, key)?;
                 vec![key]
+            }
+            ChangeAction::RecoverCommittee(ref recovery) => {
+                let replacements = &recovery.replacements;
+                let min_survivor_count = if recovery.is_loss_accepted { 1 } else { SETTLEMENT_WEAK_QUORUM };
+                let (max, actual) = (SETTLEMENT_NODE_COUNT - min_survivor_count, replacements.len());
+                if actual > max {
+                    return Err(ChangeError::TooManyReplacements { max, actual });
+                }
+                if !replacements.is_sorted_by(|left, right| left.0 < right.0) {
+                    return Err(ChangeError::UnorderedReplacements);
+                }
+                for &(index, key) in replacements {
+                    replace_key(&mut spec.settlement_nodes, index, key)?;
+                }
+                replacements.iter().map(|&(_, key)| key).collect()
             }
             ChangeAction::AddVenue { venue, ref keys } => {
                 if usize::from(venue) != spec.venues.len() {
@@ -447,7 +470,7 @@ fn check_addresses(change: &Change, new_keys: &[PublicKey]) -> Result<(), Change
     if actual != expected {
         return Err(ChangeError::WrongAddressCount { expected, actual });
     }
-    let is_settlement_node = matches!(change.action, ChangeAction::ReplaceSettlementNode { .. });
+    let is_settlement_node = change.action.ends_epoch();
     for &key in new_keys {
         let entry =
             (change.addresses.iter().find(|entry| entry.key == key && is_valid_address(&entry.address)))

@@ -18,7 +18,7 @@ pub struct Header {
     pub height: u64,
     /// The epoch whose committee certifies this header.
     pub epoch: u32,
-    /// Whether this block replaces a settlement node, so that the next block belongs to the next epoch.
+    /// Whether this block changes the settlement committee, so that the next block belongs to the next epoch.
     pub is_last_of_epoch: bool,
     /// The number of configuration changes up to and including this block.
     pub change_count: u32,

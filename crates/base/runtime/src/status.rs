@@ -24,6 +24,8 @@ pub struct Status {
 pub enum Abstention {
     /// Its disk is restored, wiped or rolled back. It votes again once the other nodes finalize a block without it.
     LostVotes,
+    /// It waits for a recovery of the committee.
+    Sealed,
 }
 
 impl Message for Status {

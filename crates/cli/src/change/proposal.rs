@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vireo_ceremony::{
-    GroupKeyAttestation, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, VenuePlan, assemble_venue,
-    read_descriptor,
+    GroupKeyAttestation, KeyDescriptor, KeyPurpose, Layout, VenuePlan, assemble_venue, read_descriptor,
 };
+use vireo_commands::change::read_node;
 use vireo_crypto::{ProofScheme, PublicKey};
 use vireo_protocol::{
     ChangeAction, NodeAddress, Operators, RULES_VERSION, Rules, VenueId, limits::VENUE_COMMITTEE_SIZE,
@@ -80,16 +80,6 @@ pub struct VenueArguments {
     /// How long the old keys stay valid, so that trades in flight complete. Use 0 if they are compromised
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     overlap_ms: u64,
-}
-
-fn read_node(layout: &Layout, name: &str, role: Role) -> Result<NodeAddress> {
-    let node: NodeDescriptor = read_descriptor(&layout.get_descriptor_file(name))?;
-    if node.role != role {
-        return Err(
-            InvalidArgument::new("node", format!("{name} has role {}, expected {role}", node.role)).into()
-        );
-    }
-    Ok(NodeAddress { key: node.key, address: node.address, consensus_address: node.consensus_address })
 }
 
 fn read_operator(layout: &Layout, name: &str) -> Result<PublicKey> {

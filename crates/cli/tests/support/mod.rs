@@ -6,6 +6,7 @@ pub mod signer;
 
 use std::{
     fs,
+    net::{Ipv4Addr, TcpListener},
     ops::Deref,
     path::{Path, PathBuf},
     process::{Child, Command, Output, Stdio},
@@ -160,4 +161,18 @@ pub fn create_minimal_spec() -> NetworkSpec {
         ..Default::default()
     };
     NetworkSpec::from_workload(Profile::Small, &generate_workload(&options).unwrap())
+}
+
+/// Below the ephemeral range and the ports of test networks.
+const EXTRA_PORTS: std::ops::Range<u16> = 11_000..12_000;
+
+/// Returns `count` free ports, with a socket that keeps other tests from choosing them.
+pub fn reserve_ports(count: u16) -> (TcpListener, std::ops::Range<u16>) {
+    const BLOCK_PORT_COUNT: usize = 50;
+    let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let reserve_block = |first_port: u16| {
+        let (reservation, ports) = (bind_port(first_port).ok()?, first_port + 1..first_port + 1 + count);
+        ports.clone().all(|port| bind_port(port).is_ok()).then_some((reservation, ports))
+    };
+    EXTRA_PORTS.step_by(BLOCK_PORT_COUNT).find_map(reserve_block).unwrap()
 }

@@ -89,6 +89,9 @@ fn find_prohibition(
         }
         Submission::Bond(_) | Submission::Challenges(_) => return None,
     };
+    if matches!(change.action, ChangeAction::RecoverCommittee(_)) {
+        return Some(InvalidReason::RecoveryThroughConsensus);
+    }
     let is_unstaged = matches!(change.action, ChangeAction::ChangeMarket { .. })
         && change.number > configuration.get_change_count()
         && !staged.is_some_and(|staged| staged.has_valid_quorum(configuration));

@@ -19,6 +19,7 @@ mod node;
 mod node_set;
 mod pacer;
 mod peer_monitor;
+mod recovery;
 mod replica;
 mod slowdown;
 #[cfg(test)]
@@ -33,9 +34,11 @@ pub use history::{
 pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, Source, SubmissionRecord};
 pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
 pub use node::{
-    LostVotesMarker, PENDING_DIRECTORY, SubmissionLogEntry, run_settlement_node, run_settlement_node_until,
+    Marker, PENDING_DIRECTORY, StoppedNode, SubmissionLogEntry, run_settlement_node,
+    run_settlement_node_until,
 };
 pub use node_set::NodeIndex;
+pub use recovery::{Recovery, Seal, SealedState};
 pub use replica::{
     BLOCK_INTERVAL_MS, BlockLogCommand, Command, Effects, IDLE_BLOCK_INTERVAL_MS, Input, Job,
     MAX_CLOCK_SKEW_MS, Now, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery, StoreCommand,

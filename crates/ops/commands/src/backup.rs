@@ -15,7 +15,7 @@ use vireo_runtime::{
     EntryGeneration, FileError, NodeConfig, Role, check_segments, raise_open_file_limit, read_key_file,
     write_key_file,
 };
-use vireo_settlement::LostVotesMarker;
+use vireo_settlement::Marker;
 use vireo_store::Store;
 
 use crate::output::{check_absent, print_json, print_text};
@@ -150,7 +150,7 @@ fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: Prep
         Role::Settlement => {
             Store::open(staged.get_directory().join("ledger"), configuration)
                 .context("the backup's ledger does not recover")?;
-            LostVotesMarker::new(staged.get_directory()).create()?;
+            Marker::for_lost_votes(staged.get_directory()).create()?;
         }
         _ => prepare_data(config, staged.get_directory(), staged.get_manifest().started_at_ms)?,
     }

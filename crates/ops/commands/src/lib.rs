@@ -7,6 +7,7 @@ pub mod console;
 pub mod network;
 pub mod node;
 pub mod output;
+pub mod recovery;
 
 use std::{process::ExitCode, sync::LazyLock};
 

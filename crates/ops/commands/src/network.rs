@@ -87,7 +87,7 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
     let network = Network::attach(directory)?;
     let (nodes, statuses) = (&network.get_endpoints().nodes, network.request_statuses().await?);
     let memberships = network.list_memberships()?;
-    let (mut ready_count, mut node_count, mut lost_vote_count) = (0, 0, 0);
+    let (mut ready_count, mut node_count, mut abstention_count) = (0, 0, 0);
     let print_row = |[name, state, process_id, address, height, cpu, memory]: [&str; 7]| {
         print_text(&format!(
             "{name:<18} {state:<12} {process_id:>8}  {address:<21} {height:>9} {cpu:>8} {memory:>9}"
@@ -105,9 +105,10 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
             (_, None) => "unresponsive",
             (_, Some(status)) if status.is_ready => "ready",
             (_, Some(Status { abstention: Some(Abstention::LostVotes), .. })) => "lost-votes",
+            (_, Some(Status { abstention: Some(Abstention::Sealed), .. })) => "sealed",
             (_, Some(_)) => "catching-up",
         };
-        lost_vote_count += usize::from(state == "lost-votes");
+        abstention_count += usize::from(["lost-votes", "sealed"].contains(&state));
         node_count += usize::from(membership == Membership::Current);
         ready_count += usize::from(state == "ready");
         let [process_id, height, cpu, memory] = [
@@ -119,9 +120,9 @@ async fn print_status(directory: &Path) -> Result<ExitCode> {
         .map(|cell| cell.unwrap_or("-".into()));
         print_row([&node.name, state, &process_id, &node.address, &height, &cpu, &memory])?;
     }
-    if lost_vote_count > SETTLEMENT_FAULT_BOUND {
+    if abstention_count > SETTLEMENT_FAULT_BOUND {
         print_text(&format!(
-            "The ledger is halted and needs a recovery: {lost_vote_count} settlement nodes have lost their votes. See docs/recovery.md"
+            "The ledger is halted and needs a recovery: {abstention_count} settlement nodes have lost their votes or are sealed. See docs/recovery.md"
         ))?;
     }
     print_text(&format!("{ready_count} of {node_count} nodes are ready"))?;

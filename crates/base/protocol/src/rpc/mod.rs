@@ -222,6 +222,8 @@ pub enum InvalidReason {
     UnstagedUpdate,
     #[error("the proof is under a scheme that the operators have replaced")]
     ReplacedProofScheme,
+    #[error("a recovery of the committee takes `vireo recovery`, and never passes through consensus")]
+    RecoveryThroughConsensus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -242,8 +242,7 @@ impl<'a, S: Storage> Transition<'a, S> {
             Event::ConfigurationChanged(signed) => {
                 let change = &signed.change;
                 self.header.change_count = change.number;
-                self.header.is_last_of_epoch =
-                    matches!(change.action, ChangeAction::ReplaceSettlementNode { .. });
+                self.header.is_last_of_epoch = change.action.ends_epoch();
                 if let ChangeAction::AdoptRules(rules) = change.action {
                     self.rules = rules;
                     self.changes.insert(StateKey::RulesVersion, StateValue::RulesVersion(rules.version));

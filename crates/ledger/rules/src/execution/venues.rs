@@ -78,6 +78,7 @@ impl VenueTable {
                 replace_keys(venue, VenueCommittee::Instruction, overlap_ms)
             }
             ChangeAction::ReplaceSettlementNode { .. }
+            | ChangeAction::RecoverCommittee(_)
             | ChangeAction::ReplaceOperators(_)
             | ChangeAction::AdoptRules(_)
             | ChangeAction::ChangeMarket { .. } => Vec::new(),

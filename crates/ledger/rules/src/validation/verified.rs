@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vireo_crypto::Digest;
 use vireo_protocol::{
-    BondOperation, ChallengeBatch, ChangeAction, KeySet, Nullifier, PaymentEffects, Ranking, SignedChange,
-    TradeEffects, VenueId, VenueRevisions,
+    BondOperation, ChallengeBatch, KeySet, Nullifier, PaymentEffects, Ranking, SignedChange, TradeEffects,
+    VenueId, VenueRevisions,
 };
 
 /// A valid submission without its signatures and proof. Only validation constructs one.
@@ -63,6 +63,6 @@ impl VerifiedSubmission {
 
     /// Returns whether this is a change that ends the epoch, if its number is the next one.
     pub fn can_end_epoch(&self) -> bool {
-        matches!(&self.0, Action::Change(signed) if matches!(signed.change.action, ChangeAction::ReplaceSettlementNode { .. }))
+        matches!(&self.0, Action::Change(signed) if signed.change.action.ends_epoch())
     }
 }

@@ -7,13 +7,18 @@ use std::{
 
 use vireo_runtime::{FileError, sync_directory, write_private_file};
 
-/// Exists while the disk may lack votes that this node's key has cast.
 #[derive(Clone)]
-pub struct LostVotesMarker(PathBuf);
+pub struct Marker(PathBuf);
 
-impl LostVotesMarker {
-    pub fn new(data_directory: &Path) -> Self {
+impl Marker {
+    /// Exists while the disk may lack votes that this node's key has cast.
+    pub fn for_lost_votes(data_directory: &Path) -> Self {
         Self(data_directory.join("lost-votes"))
+    }
+
+    /// Exists once the node has ended its voting in `epoch`, for a recovery.
+    pub(super) fn for_seal(data_directory: &Path, epoch: u32) -> Self {
+        Self(data_directory.join(format!("sealed-{epoch}")))
     }
 
     pub fn exists(&self) -> bool {

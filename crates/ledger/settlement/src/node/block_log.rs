@@ -27,10 +27,10 @@ pub(super) struct BlockLog {
 
 impl BlockLog {
     /// Opens the log, and returns it with its blocks and the latest votes.
-    pub fn open(directory: &Path) -> anyhow::Result<(Self, Vec<Arc<Block>>, EncodedVotes)> {
+    pub fn open(data_directory: &Path) -> anyhow::Result<(Self, Vec<Arc<Block>>, EncodedVotes)> {
         let (mut blocks, mut latest_votes) = (Vec::new(), EncodedVotes::default());
         let options = LogOptions { segment_bytes: SEGMENT_BYTES, ..LogOptions::default() };
-        let log = Log::open_with(directory, options, |entry| {
+        let log = Log::open_with(data_directory.join("blocks"), options, |entry| {
             match borsh::from_slice(&entry.bytes)? {
                 Entry::Block(block) => blocks.push(block),
                 Entry::Votes(votes) => latest_votes = votes,
@@ -38,6 +38,14 @@ impl BlockLog {
             anyhow::Ok(())
         })?;
         Ok((Self { log }, blocks, latest_votes))
+    }
+
+    /// Logs and syncs a block of a stopped node.
+    pub fn append_block(data_directory: &Path, block: Arc<Block>) -> anyhow::Result<()> {
+        let (Self { mut log }, _, latest_votes) = Self::open(data_directory)?;
+        log.append(&encode(&Entry::Block(block.clone())), block.height)?;
+        log.append(&encode(&Entry::Votes(latest_votes)), 0)?;
+        Ok(log.sync()?)
     }
 
     pub fn create_handler(

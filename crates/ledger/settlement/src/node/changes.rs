@@ -50,7 +50,7 @@ impl LatestConfiguration {
     }
 }
 
-fn create_timer(interval: Duration) -> Interval {
+pub(super) fn create_timer(interval: Duration) -> Interval {
     let mut timer = tokio::time::interval(interval);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     timer
@@ -88,7 +88,7 @@ fn apply_changes(
 }
 
 /// Returns the store's next changes after `change_count`. Those before its snapshot are absent.
-fn read_changes(store: &StoreReader, change_count: u32) -> anyhow::Result<Vec<Arc<Receipt>>> {
+pub(super) fn read_changes(store: &StoreReader, change_count: u32) -> anyhow::Result<Vec<Arc<Receipt>>> {
     let cursors = vec![Cursor { stream: Stream::Changes, sequence: change_count.into() }];
     let query =
         Query::Records { cursors, max_record_count: MAX_CHANGES_PER_RESPONSE as u32, with_counts: false };

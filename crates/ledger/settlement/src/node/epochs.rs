@@ -25,7 +25,7 @@ use super::{
     journal_storage::JournalStorage, snapshot_sync::import_snapshot, store_writer::OpenStore,
 };
 
-const LEDGER_DIRECTORY: &str = "ledger";
+pub(super) const LEDGER_DIRECTORY: &str = "ledger";
 
 /// Runs a settlement node until SIGTERM or SIGINT, or until it is replaced. `wall_clock` stamps and checks blocks.
 pub fn run_settlement_node(config: &NodeConfig, wall_clock: Arc<dyn WallClock>) -> anyhow::Result<()> {

@@ -23,6 +23,7 @@ mod reads;
 mod router;
 mod snapshot_sync;
 mod startup;
+mod stopped_node;
 mod store_writer;
 mod submission_log;
 mod view_timer;
@@ -46,8 +47,9 @@ use vireo_runtime::{Abstention, Addresses, Monitor, NodeConfig, WallClock};
 use vireo_store::StoreReader;
 use vireo_transport::{Endpoint, EndpointConfig};
 
-pub use self::abstention::LostVotesMarker;
+pub use self::abstention::Marker;
 pub use self::epochs::{run_settlement_node, run_settlement_node_until};
+pub use self::stopped_node::StoppedNode;
 pub(crate) use self::submission_log::PendingProofs;
 pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
@@ -132,7 +134,8 @@ struct Node<'a> {
     changes_file: PathBuf,
     register_directory: PathBuf,
     lease_file: PathBuf,
-    lost_votes: LostVotesMarker,
+    lost_votes: Marker,
+    is_sealed: bool,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -160,7 +163,7 @@ impl<'a> Node<'a> {
 
         let (directory, addresses) = (&config.data_directory, config.load_addresses()?);
         changes::certify_epoch_end(&mut store.store, &configuration)?;
-        let (block_log, blocks, peer_votes) = BlockLog::open(&directory.join("blocks"))?;
+        let (block_log, blocks, peer_votes) = BlockLog::open(directory)?;
         let recovered = RecoveredState {
             certified_header: store.reader.get_certificate().map(|certificate| certificate.header),
             uncertified_headers: store.store.list_uncertified_headers(),
@@ -182,6 +185,7 @@ impl<'a> Node<'a> {
             blocks.into_iter().filter(|block| block.height > proofs.get_released_height());
         unreleased_blocks.try_for_each(|block| submission_log.add_block(block))?;
         Ok(Self {
+            is_sealed: Marker::for_seal(directory, configuration.get_current_epoch().number).exists(),
             proofs,
             clock_steps,
             vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
@@ -194,7 +198,7 @@ impl<'a> Node<'a> {
             changes_file: config.get_changes_file(),
             register_directory: directory.join("registers"),
             lease_file: directory.join("lease-holders"),
-            lost_votes: LostVotesMarker::new(directory),
+            lost_votes: Marker::for_lost_votes(directory),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -261,7 +265,11 @@ impl<'a> Node<'a> {
             view_timer: Arc::default(),
             serving: OnceLock::new(),
             voting: OnceLock::new(),
-            abstention: Mutex::new(self.lost_votes.exists().then_some(Abstention::LostVotes)),
+            abstention: Mutex::new(
+                self.is_sealed
+                    .then_some(Abstention::Sealed)
+                    .or(self.lost_votes.exists().then_some(Abstention::LostVotes)),
+            ),
             participation: Participation::default(),
             clock_steps: self.clock_steps,
             ingress_refusals: Default::default(),
@@ -314,6 +322,9 @@ impl<'a> Node<'a> {
         let driver_task =
             replica_runtime.spawn(driver.run(event_receiver, network_input_receiver, monitor.open_probes()));
         let run_consensus = async {
+            if self.is_sealed {
+                return startup::follow_finalizations(&shared, vote_report_receiver, events).await;
+            }
             startup::wait_for_permission(&shared, journal, &self.lost_votes, vote_report_receiver).await?;
             shared.voting.get_or_init(|| ());
             history.notify_caught_up();

@@ -7,25 +7,24 @@ use commonware_consensus::{Viewable as _, simplex::types::Artifact};
 use commonware_cryptography::certificate::Verifier as _;
 use commonware_runtime::{ReadOptions, Supervisor as _};
 use commonware_storage::journal::segmented::variable::{Config, Journal};
-use tokio::{
-    sync::mpsc,
-    time::{Instant, MissedTickBehavior},
-};
+use tokio::{sync::mpsc, time::Instant};
 use vireo_crypto::Digest;
 use vireo_protocol::wire::Envelope;
 use vireo_runtime::Abstention;
 
 use super::{
-    LostVotesMarker, Shared,
+    Marker, Shared,
+    changes::create_timer,
     consensus::{
         BlockDigest, Certificate, Committee, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
         create_page_cache,
     },
     consensus_clock::ConsensusContext,
+    driver::{Event, EventSender},
     vote_registry::{VoteRegistry, identify_vote},
 };
 use crate::{
-    NodeIndex, PeerMessage, VoteReport,
+    Input, NodeIndex, PeerMessage, VoteReport,
     hold_back::{HoldBack, JournalSummary, Permission},
     node_set::NodeSet,
 };
@@ -80,7 +79,7 @@ pub(super) async fn read_journal(
 pub(super) async fn wait_for_permission(
     shared: &Shared,
     journal: JournalSummary,
-    lost_votes: &LostVotesMarker,
+    lost_votes: &Marker,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
 ) -> anyhow::Result<()> {
     let epoch = shared.configuration.get_current_epoch();
@@ -94,16 +93,10 @@ pub(super) async fn wait_for_permission(
         );
         hold_back.record_lost_vote();
     }
-    let mut request_timer = tokio::time::interval(REPORT_REQUEST_INTERVAL);
-    request_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut request_timer = create_timer(REPORT_REQUEST_INTERVAL);
     loop {
         tokio::select! {
-            _ = request_timer.tick() => {
-                for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
-                    let key = shared.configuration.settlement_nodes[peer];
-                    shared.endpoint.send(Envelope::new(key, &PeerMessage::GetVoteReport { epoch: epoch.number, nonce }));
-                }
-            }
+            _ = request_timer.tick() => request_reports(shared, nonce),
             Some((peer, report_nonce, report)) = reports.recv() => {
                 let had_lost_vote = hold_back.has_lost_vote();
                 if report_nonce == nonce {
@@ -130,5 +123,37 @@ pub(super) async fn wait_for_permission(
             tracing::info!(certified_height, elapsed_ms = get_now_ms(), "joining consensus");
             return Ok(());
         }
+    }
+}
+
+/// Takes the place of consensus in a sealed node: it executes up to the highest finalization that any peer holds.
+pub(super) async fn follow_finalizations(
+    shared: &Shared,
+    mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
+    events: EventSender,
+) -> anyhow::Result<()> {
+    tracing::warn!("this node is sealed, and waits for a recovery of the committee");
+    let mut request_timer = create_timer(REPORT_REQUEST_INTERVAL);
+    loop {
+        tokio::select! {
+            _ = request_timer.tick() => request_reports(shared, Digest::default()),
+            // Only its certificates matter, and those need not be fresh.
+            Some((_, _, report)) = reports.recv() => {
+                shared.vote_registry.verify_report(shared.own_index, report);
+            }
+        }
+        if let Some(finalization) = shared.vote_registry.get_highest_finalization() {
+            let (view, digest) = (finalization.view().get(), Digest(finalization.proposal.payload.0));
+            // The send fails only if the node is stopping.
+            drop(events.send(Event::Input(Input::Finalized { view, digest })));
+        }
+    }
+}
+
+fn request_reports(shared: &Shared, nonce: Digest) {
+    let request =
+        PeerMessage::GetVoteReport { epoch: shared.configuration.get_current_epoch().number, nonce };
+    for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
+        shared.endpoint.send(Envelope::new(shared.configuration.settlement_nodes[peer], &request));
     }
 }

@@ -10,7 +10,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use vireo_crypto::Digest;
-use vireo_protocol::{Header, NetworkId, wire::encode};
+use vireo_protocol::{EncodedSubmission, Header, NetworkId, wire::encode};
 use vireo_runtime::{Log, LogOptions, LogPosition, LogReader};
 
 use crate::{Block, BlockProofs, Input, SubmissionLogCommand, SubmissionRecord};
@@ -121,6 +121,19 @@ impl SubmissionLog {
         Ok(())
     }
 
+    /// Logs and syncs a verified submission of a stopped node.
+    pub fn append_submission(
+        &mut self,
+        encoded: EncodedSubmission,
+        admission_height: u64,
+    ) -> anyhow::Result<()> {
+        self.max_sequence += 1;
+        let (digest, sequence) = (encoded.compute_digest(), self.max_sequence);
+        let record = SubmissionRecord { digest, sequence, admission_height, deadline_ms: u64::MAX, encoded };
+        self.log.append(&encode(&Entry::Submission(record)), sequence)?;
+        Ok(self.log.sync()?)
+    }
+
     /// `get_heights` returns the certified height, and the height up to which the packs are safe without this log.
     pub fn create_handler(
         mut self,
@@ -174,8 +187,6 @@ impl SubmissionLog {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-
-    use vireo_protocol::EncodedSubmission;
 
     use super::*;
     use crate::test_support::create_digest;

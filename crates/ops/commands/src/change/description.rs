@@ -6,6 +6,11 @@ use vireo_protocol::{Change, ChangeAction, Configuration, VenueId};
 pub fn summarize_action(action: &ChangeAction) -> String {
     match action {
         ChangeAction::ReplaceSettlementNode { index, .. } => format!("replace settlement node {index}"),
+        ChangeAction::RecoverCommittee(recovery) => format!(
+            "recover the committee after height {} with {} new nodes",
+            recovery.parent.height,
+            recovery.replacements.len()
+        ),
         ChangeAction::AddVenue { venue, .. } => format!("add venue {venue}"),
         ChangeAction::RetireVenue { venue, .. } => format!("retire venue {venue}"),
         ChangeAction::ReplaceDecisionNode { venue, index, .. } => {
@@ -39,6 +44,17 @@ pub fn describe_change(configuration: &Configuration, change: &Change) -> String
     fields.extend(match change.action {
         ChangeAction::ReplaceSettlementNode { index, key } => {
             describe_replacement(&configuration.settlement_nodes, index, key)
+        }
+        ChangeAction::RecoverCommittee(ref recovery) => {
+            let warning = "final receipts may be LOST, since fewer than six survivors vouch for this header";
+            let replacements = recovery
+                .replacements
+                .iter()
+                .map(|(index, key)| ("new node", format!("{key} at index {index}")));
+            (std::iter::once(("last header", recovery.parent.digest.to_string())))
+                .chain(recovery.is_loss_accepted.then(|| ("WARNING", warning.to_owned())))
+                .chain(replacements)
+                .collect()
         }
         ChangeAction::AddVenue { ref keys, .. } => [
             list_keys("decision", &keys.decision_nodes),

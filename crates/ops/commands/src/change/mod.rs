@@ -11,9 +11,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::SigningKey;
-use vireo_protocol::{Change, Configuration, OperatorSignature, SignedChange};
+use vireo_genesis::{Layout, NodeDescriptor, read_descriptor};
+use vireo_protocol::{Change, Configuration, NodeAddress, OperatorSignature, SignedChange};
 use vireo_runtime::{
-    CHANGES_FILE, FormatVersion, read_configuration, read_key_file, write_json, write_secret_json,
+    CHANGES_FILE, FormatVersion, Role, read_configuration, read_key_file, write_json, write_secret_json,
 };
 
 pub use self::description::{describe_change, summarize_action};
@@ -40,12 +41,23 @@ pub fn write_change_file(
     Ok(write_file(path, &ChangeFile { version: FormatVersion, change, signatures, market_update })?)
 }
 
+/// Reads the descriptor of the node `name`, which must have `role`.
+pub fn read_node(layout: &Layout, name: &str, role: Role) -> Result<NodeAddress> {
+    let node: NodeDescriptor = read_descriptor(&layout.get_descriptor_file(name))?;
+    if node.role != role {
+        return Err(
+            InvalidArgument::new("node", format!("{name} has role {}, expected {role}", node.role)).into()
+        );
+    }
+    Ok(NodeAddress { key: node.key, address: node.address, consensus_address: node.consensus_address })
+}
+
 #[derive(clap::Args)]
 pub struct SignArguments {
     pub file: PathBuf,
     /// The operator's key file
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    pub(crate) key: PathBuf,
     /// The network's genesis.json, from a source that you trust. A changes.json beside it is verified and applied
     #[arg(long, value_name = "FILE")]
     pub genesis: PathBuf,
@@ -74,6 +86,17 @@ impl SignArguments {
         Ok((configuration, signing_key))
     }
 
+    pub(crate) fn request_confirmation(&self, description: &str) -> Result<()> {
+        print_text(description)?;
+        if !self.yes {
+            crate::output::write_diagnostic("Type yes to sign: ");
+            let mut answer = String::new();
+            io::stdin().read_line(&mut answer)?;
+            ensure!(answer.trim().eq_ignore_ascii_case("yes"), "the change was not signed");
+        }
+        Ok(())
+    }
+
     /// Shows `description`, asks for confirmation, and rewrites the file with one more signature.
     pub fn confirm_and_sign(
         &self,
@@ -82,13 +105,7 @@ impl SignArguments {
         mut signed: SignedChange,
         market_update: Option<impl Serialize>,
     ) -> Result<()> {
-        print_text(description)?;
-        if !self.yes {
-            crate::output::write_diagnostic("Type yes to sign: ");
-            let mut answer = String::new();
-            io::stdin().read_line(&mut answer)?;
-            ensure!(answer.trim().eq_ignore_ascii_case("yes"), "the change was not signed");
-        }
+        self.request_confirmation(description)?;
         signed.add_signature(signing_key);
         let (signature_count, threshold) =
             (signed.signatures.len(), read_configuration(&self.genesis)?.operators.threshold);

@@ -74,6 +74,7 @@ impl ConfigurationModel {
                 return entries;
             }
             ChangeAction::ReplaceSettlementNode { .. }
+            | ChangeAction::RecoverCommittee(_)
             | ChangeAction::ChangeMarket { .. }
             | ChangeAction::AdoptRules(_) => return entries,
         };

@@ -1,0 +1,256 @@
+//! Recoveries of stopped nodes with real stores.
+
+use std::{net::Ipv4Addr, ops::Range};
+
+use tempfile::TempDir;
+use vireo_crypto::{Digest, ProofScheme};
+use vireo_ledger_rules::{BlockInput, verify_submissions};
+use vireo_protocol::{
+    GENESIS_VERSION, GenesisSpec,
+    rpc::{InvalidReason, SubmitStatus},
+};
+use vireo_runtime::{NodeConfig, Role, write_json, write_key_file};
+use vireo_store::Store;
+
+use super::*;
+use crate::{
+    Marker, StoppedNode, parse_submission,
+    test_support::{
+        TestHints, create_digest, create_genesis, create_node_key, create_node_secret, create_replacement,
+        create_rng, create_top_up,
+    },
+};
+
+const OPERATOR_INDEX: usize = 49;
+const FIRST_NEW_KEY_INDEX: usize = 100;
+
+struct Committee {
+    directory: TempDir,
+    genesis: Arc<Configuration>,
+}
+
+impl Committee {
+    /// Each of `survivors` has executed two blocks, neither of which is certified.
+    fn new(survivors: Range<usize>) -> Self {
+        Self::with_genesis(create_genesis(), survivors)
+    }
+
+    fn with_genesis(genesis: Arc<Configuration>, survivors: Range<usize>) -> Self {
+        let committee = Self { directory: tempfile::tempdir().unwrap(), genesis };
+        write_json(committee.directory.path().join("genesis.json"), &*committee.genesis).unwrap();
+        for index in 0..SETTLEMENT_NODE_COUNT {
+            write_key_file(committee.create_config(index).key_file, &create_node_secret(index)).unwrap();
+        }
+        for index in survivors {
+            (0..2).for_each(|_| committee.execute_block(index, None));
+        }
+        committee
+    }
+
+    fn create_config(&self, index: usize) -> NodeConfig {
+        NodeConfig {
+            genesis_file: self.directory.path().join("genesis.json"),
+            key_file: self.directory.path().join(format!("{index}.key")),
+            data_directory: self.directory.path().join(index.to_string()),
+            ..NodeConfig::new(index.to_string(), Role::Settlement, (Ipv4Addr::LOCALHOST, 0).into())
+        }
+    }
+
+    fn open_node(&self, index: usize) -> StoppedNode {
+        StoppedNode::open(&self.create_config(index)).unwrap()
+    }
+
+    fn open_store(&self, index: usize) -> Store {
+        Store::open(self.create_config(index).data_directory.join("ledger"), self.genesis.clone()).unwrap().0
+    }
+
+    fn execute_block(&self, index: usize, encoded: Option<EncodedSubmission>) {
+        let mut store = self.open_store(index);
+        let decoded = Vec::from_iter(encoded.map(|encoded| encoded.decode().unwrap()));
+        let results = verify_submissions(&self.genesis, &decoded, &mut create_rng());
+        let submissions = Vec::from_iter(results.into_iter().map(|result| Arc::new(result.unwrap())));
+        let height = store.get_executed_header().height + 1;
+        let input = BlockInput {
+            block_digest: create_digest(height),
+            wall_time_ms: height,
+            certified_height: 0,
+            submissions: &submissions,
+        };
+        store.execute_block(input).and_then(|_| store.sync()).unwrap();
+    }
+
+    fn propose_recovery(&self, survivors: Range<usize>, is_loss_accepted: bool) -> Result<Recovery> {
+        let create_address = |index| NodeAddress {
+            key: create_node_key(FIRST_NEW_KEY_INDEX + index).get_public_key(),
+            address: "host:1".into(),
+            consensus_address: Some("host:2".into()),
+        };
+        let new_nodes = (survivors.len()..SETTLEMENT_NODE_COUNT).map(create_address).collect();
+        let seals = survivors
+            .map(|index| self.open_node(index).seal(is_loss_accepted))
+            .collect::<Result<Vec<_>>>()?;
+        Recovery::propose(&mut self.genesis.clone(), &seals, new_nodes, is_loss_accepted)
+    }
+
+    fn approve_recovery(&self, survivors: Range<usize>) -> Recovery {
+        let mut recovery = self.propose_recovery(survivors, false).unwrap();
+        recovery.approve(&self.genesis, &create_node_key(OPERATOR_INDEX)).unwrap();
+        recovery
+    }
+
+    fn sign_as_survivors(&self, recovery: &mut Recovery, mut indexes: Range<usize>) -> Result<()> {
+        indexes.try_for_each(|index| self.open_node(index).sign_as_survivor(recovery))
+    }
+
+    fn sign_offline(
+        &self,
+        recovery: &mut Recovery,
+        mut indexes: Range<usize>,
+        absent_indexes: &[u8],
+    ) -> Result<()> {
+        let absent_indexes = absent_indexes.iter().copied().collect();
+        indexes.try_for_each(|index| self.open_node(index).sign_offline(recovery, &absent_indexes, false))
+    }
+}
+
+#[track_caller]
+fn assert_refusal<T>(result: Result<T>, expected: &str) {
+    let message = format!("{:#}", result.err().expect("the step is refused"));
+    assert!(message.contains(expected), "{expected:?} is missing from: {message}");
+}
+
+#[test]
+fn certify_the_uncertified_headers_and_the_recovery_under_every_version_of_the_rules() {
+    for version in 1..=GENESIS_VERSION {
+        let mut spec = GenesisSpec { version, ..create_genesis().get_genesis_spec().clone() };
+        spec.parameters.proof_scheme = ProofScheme::BulletproofsPlus;
+        check_recovery(&Committee::with_genesis(Arc::new(spec.try_into().unwrap()), 0..6));
+    }
+}
+
+fn check_recovery(committee: &Committee) {
+    let mut recovery = committee.approve_recovery(0..6);
+    committee.sign_as_survivors(&mut recovery, 0..6).unwrap();
+    committee.sign_as_survivors(&mut recovery, 0..1).unwrap();
+    committee.sign_offline(&mut recovery, 6..10, &[]).unwrap();
+    assert_refusal(committee.open_node(0).finish_recovery(&recovery), "10 nodes have signed, expected 11");
+    committee.sign_offline(&mut recovery, 10..11, &[]).unwrap();
+    for index in [0, 0, 5] {
+        let configuration = committee.open_node(index).finish_recovery(&recovery).unwrap();
+        let epoch = configuration.get_current_epoch();
+        assert_eq!(
+            (epoch.number, epoch.get_base_height(), committee.open_store(index).get_certified_height()),
+            (1, 3, 3)
+        );
+        assert_eq!(epoch.settlement_nodes[..6], create_genesis().settlement_nodes[..6]);
+        assert_eq!(epoch.settlement_nodes[15], create_node_key(FIRST_NEW_KEY_INDEX + 15).get_public_key());
+    }
+    assert_refusal(committee.sign_as_survivors(&mut recovery, 0..1), "finished or outdated");
+}
+
+#[test]
+fn refuse_a_proposal_from_too_few_restored_or_differing_survivors() {
+    let committee = Committee::new(0..7);
+    assert_refusal(committee.propose_recovery(0..5, false), "only 5 survivors");
+    assert_refusal(committee.propose_recovery(0..8, false), "holds no ledger");
+    Marker::for_lost_votes(&committee.create_config(6).data_directory).create().unwrap();
+    assert_refusal(committee.propose_recovery(0..7, false), "node 6 is restored");
+    committee.execute_block(5, Some(create_top_up(3)));
+    assert_refusal(committee.propose_recovery(0..6, false), "node 5: height 3");
+    assert_eq!(committee.propose_recovery(0..5, true).unwrap().parent.height, 2);
+
+    let mut seals = Vec::from_iter((0..6).map(|index| committee.open_node(index).seal(false).unwrap()));
+    seals[5].state.executed_header = seals[0].state.executed_header;
+    assert_refusal(Recovery::propose(&mut create_genesis(), &seals, Vec::new(), false), "invalid signature");
+}
+
+#[test]
+fn execute_no_recovery_that_is_unapproved_or_for_another_height_or_network() {
+    let committee = Committee::new(0..6);
+    let mut unapproved = committee.propose_recovery(0..6, false).unwrap();
+    assert_refusal(unapproved.approve(&create_genesis(), &create_node_key(0)), "is not an operator's key");
+    assert_refusal(committee.sign_as_survivors(&mut unapproved, 0..1), "have not approved");
+    let mut recovery = committee.approve_recovery(0..6);
+    assert_refusal(
+        recovery.approve(&create_genesis(), &create_node_key(OPERATOR_INDEX)),
+        "already has its 1 approvals",
+    );
+    let mut foreign = Recovery { network_id: NetworkId([1; 32]), ..recovery.clone() };
+    assert_refusal(committee.sign_as_survivors(&mut foreign, 0..1), "is for network");
+    let mut altered =
+        Recovery { parent: Header { state_root: Digest([1; 32]), ..recovery.parent }, ..recovery.clone() };
+    assert_refusal(committee.sign_as_survivors(&mut altered, 0..1), "not the file's parent");
+    assert_eq!(committee.open_store(0).get_executed_header(), recovery.parent);
+    Marker::for_lost_votes(&committee.create_config(1).data_directory).create().unwrap();
+    assert_refusal(committee.sign_as_survivors(&mut recovery, 1..2), "restored since its seal");
+
+    committee.execute_block(0, Some(create_top_up(3)));
+    let expected = committee.open_store(0).get_executed_header();
+    assert_refusal(committee.sign_as_survivors(&mut recovery, 0..1), "at height 2, but node 0 has executed");
+    assert_eq!(committee.open_store(0).get_executed_header(), expected);
+}
+
+#[test]
+fn sign_offline_only_after_every_survivor_that_is_not_declared_absent() {
+    let committee = Committee::new(0..7);
+    let mut recovery = committee.approve_recovery(0..7);
+    committee.sign_as_survivors(&mut recovery, 0..6).unwrap();
+    assert_refusal(committee.sign_offline(&mut recovery, 7..8, &[]), "survivors {6} have not signed");
+    assert_refusal(committee.sign_offline(&mut recovery, 7..8, &[5, 6]), "only 5 survivors");
+    assert_refusal(committee.sign_offline(&mut recovery, 0..1, &[6]), "node 0 is a survivor");
+    let mut forged = recovery.clone();
+    forged.headers[2].header.state_root = Digest([1; 32]);
+    assert_refusal(
+        committee.sign_offline(&mut forged, 7..8, &[6]),
+        "signature of node 0 at height 3 is invalid",
+    );
+    committee.sign_offline(&mut recovery, 6..8, &[6]).unwrap();
+    assert_eq!(recovery.list_signers(), (0..8).collect());
+}
+
+#[test]
+fn sign_only_one_of_two_recoveries_of_an_epoch() {
+    let committee = Committee::new(0..12);
+    let [mut first, mut overlapping, mut disjoint] =
+        [0..6, 5..11, 6..12].map(|survivors| committee.approve_recovery(survivors));
+    committee.sign_as_survivors(&mut first, 0..6).unwrap();
+    assert_refusal(committee.sign_as_survivors(&mut overlapping, 5..6), "another recovery");
+    committee.sign_as_survivors(&mut disjoint, 6..12).unwrap();
+    committee.sign_offline(&mut first, 12..13, &[]).unwrap();
+    assert_refusal(
+        committee.sign_offline(&mut disjoint, 12..13, &[]),
+        "has signed another recovery of epoch 0",
+    );
+}
+
+#[test]
+fn certify_a_pending_change_of_the_committee_before_the_recovery() {
+    let committee = Committee::new(0..6);
+    (0..6).for_each(|index| committee.execute_block(index, Some(create_replacement().encoded)));
+    let mut pending = committee.propose_recovery(0..6, false).unwrap();
+    assert_eq!(pending.change, None);
+    committee.sign_as_survivors(&mut pending, 0..6).unwrap();
+    committee.sign_offline(&mut pending, 6..11, &[]).unwrap();
+    let configuration = committee.open_node(5).finish_recovery(&pending).unwrap();
+    assert_refusal(committee.propose_recovery(0..6, false), "the seal of node 0 precedes epoch 1");
+    (0..5).for_each(|index| drop(committee.open_node(index).finish_recovery(&pending).unwrap()));
+
+    let mut recovery = committee.propose_recovery(0..6, false).unwrap();
+    recovery.approve(&configuration, &create_node_key(OPERATOR_INDEX)).unwrap();
+    committee.sign_as_survivors(&mut recovery, 0..6).unwrap();
+    committee.sign_offline(&mut recovery, 6..11, &[]).unwrap();
+    let configuration = committee.open_node(0).finish_recovery(&recovery).unwrap();
+    assert_eq!(
+        Vec::from_iter(configuration.list_epochs().iter().map(|epoch| epoch.get_base_height())),
+        [0, 3, 4]
+    );
+}
+
+#[test]
+fn vote_for_no_block_that_holds_a_recovery() {
+    let proofs = Committee::new(0..6).approve_recovery(0..6).create_block().unwrap();
+    let candidate =
+        parse_submission(&create_genesis(), &TestHints::default(), &proofs.submissions[0]).unwrap();
+    let expected = SubmitStatus::Invalid { reason: InvalidReason::RecoveryThroughConsensus };
+    assert_eq!((candidate.refusal, candidate.is_prohibited), (Some(expected), true));
+}

@@ -1,0 +1,200 @@
+//! `vireo recovery`: the steps that restart a ledger after the loss of more than five settlement disks.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use vireo_crypto::SigningKey;
+use vireo_genesis::Layout;
+use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
+use vireo_runtime::{
+    NodeConfig, Role, raise_open_file_limit, read_configuration, read_json, read_key_file, write_json,
+};
+use vireo_settlement::{Recovery, Seal, StoppedNode};
+
+use crate::{
+    change::{SignArguments, describe_change, read_node},
+    output::{check_absent, print_text},
+};
+
+#[derive(clap::Subcommand)]
+pub enum RecoveryCommand {
+    /// Step 1, on each survivor: end its voting, and write where its ledger ends
+    Seal {
+        #[command(flatten)]
+        node: NodeArgument,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Seal a node whose disk is restored, wiped or rolled back. Final receipts may then be lost
+        #[arg(long = "accept-loss")]
+        is_loss_accepted: bool,
+    },
+    /// Step 2: write the recovery file from the survivors' seals
+    Propose {
+        /// A directory with the network's genesis.json, and the new nodes' descriptors
+        #[arg(long, value_name = "DIR", env = "VIREO_NETWORK")]
+        network: PathBuf,
+        /// The seal of each survivor
+        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+        seals: Vec<PathBuf>,
+        /// A descriptor for each index without a seal, in ascending order of index
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        new_nodes: Vec<String>,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Allow fewer than six survivors, or restored ones. Final receipts may then be lost
+        #[arg(long = "accept-loss")]
+        is_loss_accepted: bool,
+    },
+    /// Step 3, by a threshold of operators: show the recovery, and add a signature to its file
+    Approve(SignArguments),
+    /// Step 4, on each survivor: execute the recovery, which cannot be undone, and add the node's signatures to its file
+    Sign(FileArguments),
+    /// Step 5, until 11 nodes have signed: add the signatures of a lost node's key, after `backup import-keys`
+    SignOffline {
+        #[command(flatten)]
+        arguments: FileArguments,
+        /// The indexes of survivors that cannot or will not sign. Each counts as a lost node
+        #[arg(long = "absent", value_name = "INDEX", value_delimiter = ',')]
+        absent_indexes: Vec<u8>,
+        /// Sign although fewer than six survivors have. Final receipts may then be lost
+        #[arg(long = "accept-loss")]
+        is_loss_accepted: bool,
+    },
+    /// Step 6, on each survivor: store the certificates
+    Finish(FileArguments),
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgument {
+    /// The configuration file of a settlement node, which must be stopped
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl NodeArgument {
+    fn open_node(&self) -> Result<StoppedNode> {
+        StoppedNode::open(&NodeConfig::load(&self.config)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct FileArguments {
+    /// The recovery file
+    file: PathBuf,
+    #[command(flatten)]
+    node: NodeArgument,
+}
+
+impl FileArguments {
+    fn add_signatures(&self, sign: impl FnOnce(StoppedNode, &mut Recovery) -> Result<()>) -> Result<()> {
+        let mut recovery = read_json(&self.file)?;
+        sign(self.node.open_node()?, &mut recovery)
+            .with_context(|| format!("cannot sign {}", self.file.display()))?;
+        write_json(&self.file, &recovery)?;
+        let signers = recovery.list_signers();
+        let missing_indexes = &recovery.survivors - &signers;
+        let next_step = match SETTLEMENT_QUORUM.saturating_sub(signers.len()) {
+            _ if !missing_indexes.is_empty() => format!("`recovery sign` on survivors {missing_indexes:?}"),
+            0 => "`recovery finish` on each survivor".to_owned(),
+            key_count => format!("`recovery sign-offline` with the keys of {key_count} more lost nodes"),
+        };
+        print_text(&format!(
+            "Signed by {} nodes, of {SETTLEMENT_QUORUM} needed. Next: {next_step}",
+            signers.len()
+        ))
+    }
+}
+
+pub fn run_command(command: RecoveryCommand) -> Result<()> {
+    raise_open_file_limit()?;
+    match command {
+        RecoveryCommand::Seal { node, output, is_loss_accepted } => {
+            check_absent(&output)?;
+            let seal = node.open_node()?.seal(is_loss_accepted)?;
+            write_json(&output, &seal)?;
+            let (state, path) = (seal.state, output.display());
+            print_text(&format!(
+                "Sealed in epoch {} at height {}, header {:.16}. Wrote {path}",
+                state.epoch,
+                state.executed_header.height,
+                state.executed_header.compute_digest(&state.network_id)
+            ))
+        }
+        RecoveryCommand::Propose { network, seals, new_nodes, output, is_loss_accepted } => {
+            propose_recovery(&Layout::new(&network)?, &seals, &new_nodes, &output, is_loss_accepted)
+        }
+        RecoveryCommand::Approve(arguments) => approve_recovery(&arguments),
+        RecoveryCommand::Sign(arguments) => arguments.add_signatures(StoppedNode::sign_as_survivor),
+        RecoveryCommand::SignOffline { arguments, absent_indexes, is_loss_accepted } => {
+            let absent_indexes = absent_indexes.into_iter().collect();
+            arguments.add_signatures(|node, recovery| {
+                node.sign_offline(recovery, &absent_indexes, is_loss_accepted)
+            })
+        }
+        RecoveryCommand::Finish(FileArguments { file, node }) => {
+            let recovery: Recovery = read_json(&file)?;
+            let configuration = (node.open_node()?.finish_recovery(&recovery))
+                .with_context(|| format!("cannot finish {}", file.display()))?;
+            let epoch = configuration.get_current_epoch();
+            print_text(&match recovery.change {
+                Some(_) => format!(
+                    "Epoch {} begins after height {}. Next: start the survivors and the new nodes",
+                    epoch.number,
+                    epoch.get_base_height()
+                ),
+                None => {
+                    "The pending change is certified. Next: `recovery seal` on each survivor again".to_owned()
+                }
+            })
+        }
+    }
+}
+
+fn describe_recovery(configuration: &Configuration, recovery: &Recovery) -> String {
+    match &recovery.change {
+        Some(signed) => describe_change(configuration, &signed.change),
+        None => format!(
+            "The ledger has halted at height {} in the middle of a change, and this file only certifies that change.",
+            recovery.parent.height
+        ),
+    }
+}
+
+fn propose_recovery(
+    layout: &Layout,
+    seal_files: &[PathBuf],
+    new_names: &[String],
+    output: &Path,
+    is_loss_accepted: bool,
+) -> Result<()> {
+    check_absent(output)?;
+    let mut configuration = read_configuration(layout.get_genesis_file())?;
+    let seals = seal_files.iter().map(read_json).collect::<Result<Vec<Seal>, _>>()?;
+    let new_nodes =
+        new_names.iter().map(|name| read_node(layout, name, Role::Settlement)).collect::<Result<_>>()?;
+    let recovery = Recovery::propose(&mut configuration, &seals, new_nodes, is_loss_accepted)?;
+    write_json(output, &recovery)?;
+    let next_step = match recovery.change {
+        Some(_) => format!("`recovery approve` by {} operators", configuration.operators.threshold),
+        None => "`recovery sign` on each survivor".to_owned(),
+    };
+    print_text(&format!(
+        "{}\nWrote {}. Next: {next_step}",
+        describe_recovery(&configuration, &recovery),
+        output.display()
+    ))
+}
+
+fn approve_recovery(arguments: &SignArguments) -> Result<()> {
+    let mut recovery: Recovery = read_json(&arguments.file)?;
+    let mut configuration = read_configuration(&arguments.genesis)?;
+    let operator_key = SigningKey::from_secret(&read_key_file(&arguments.key)?);
+    (recovery.verify(&mut configuration).and_then(|()| recovery.approve(&configuration, &operator_key)))
+        .with_context(|| format!("cannot approve {}", arguments.file.display()))?;
+    arguments.request_confirmation(&describe_recovery(&configuration, &recovery))?;
+    write_json(&arguments.file, &recovery)?;
+    let approval_count = recovery.change.map_or(0, |signed| signed.signatures.len());
+    print_text(&format!("Approved by {approval_count} of {} operators", configuration.operators.threshold))
+}
