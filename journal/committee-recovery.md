@@ -45,7 +45,8 @@ R adds 1 ms of ledger time and starts no window, and the next block adds at most
 2. **Sealing was meant to give the safety.** It gives only stable headers. Executing R is the durable promise, so a seal can be deleted, and needs no protocol.
 3. **A restored node as a survivor** is a lost key that signs without waiting. It is refused, which needs `has_lost_vote` on the disk: `backup restore` writes it, and so does a node to which a peer shows a lost vote.
 4. **Clearing that mark at any new epoch** lets backups from before a replacement vote in the epoch after it. Only a finalization above the bound clears it, or executing R.
-5. **Restored nodes that report to one another** set a view bound of 3, which any survivor's finalization exceeds. They no longer report.
+5. **Restored nodes that report to one another** set a view bound of 3, which any survivor's finalization exceeds. They no longer do. They must still report to intact nodes: without that, ten intact nodes beside two
+   wiped ones never got their ten reports, and `abstain_after_losing_votes_even_if_all_peers_restart` failed.
 6. **R commits to the operators' signatures,** so two copies of one proposal could give two blocks. Approvals end at the threshold, and one file goes round.
 
 What remains: if survivors execute two different files and neither has six, only `--accept-loss` goes on. A disk that was rolled back and never started again is taken for a survivor's, and counts in B.

@@ -13,8 +13,8 @@
 //! the others finalize past the bound, and counts among the 5 faults meanwhile.
 //!
 //! *After a restore.* A backup holds no votes, and after a restore of all nodes no peer could show one. So `backup
-//! restore` records the loss on the disk. A node that knows of lost votes does not report, since its report would
-//! understate the bound.
+//! restore` records the loss on the disk. Nodes that know of lost votes do not report to one another, since ten such
+//! reports would understate the bound.
 
 use std::collections::BTreeSet;
 

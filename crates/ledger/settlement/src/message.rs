@@ -24,6 +24,8 @@ pub enum PeerMessage {
     GetVoteReport {
         epoch: u32,
         nonce: Digest,
+        /// If so, a node that has lost its votes too does not answer.
+        has_lost_votes: bool,
     },
     VoteReport {
         nonce: Digest,

@@ -120,7 +120,7 @@ impl Router {
                 {
                     request_changes(&shared.endpoint, &shared.latest.get_configuration(), envelope.peer);
                 }
-                PeerMessage::GetVoteReport { .. }
+                PeerMessage::GetVoteReport { has_lost_votes: true, .. }
                     if *shared.abstention.lock() == Some(Abstention::LostVotes) => {}
                 PeerMessage::GetVoteReport { nonce, .. } => {
                     let report = shared.vote_registry.create_report(

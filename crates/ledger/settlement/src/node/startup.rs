@@ -151,8 +151,12 @@ pub(super) async fn follow_finalizations(
 }
 
 fn request_reports(shared: &Shared, nonce: Digest) {
-    let request =
-        PeerMessage::GetVoteReport { epoch: shared.configuration.get_current_epoch().number, nonce };
+    let (epoch, abstention) = (shared.configuration.get_current_epoch().number, *shared.abstention.lock());
+    let request = PeerMessage::GetVoteReport {
+        epoch,
+        nonce,
+        has_lost_votes: abstention == Some(Abstention::LostVotes),
+    };
     for peer in NodeSet::from_peers_of(shared.own_index).iter_after(shared.own_index) {
         shared.endpoint.send(Envelope::new(shared.configuration.settlement_nodes[peer], &request));
     }
