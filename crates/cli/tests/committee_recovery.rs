@@ -1,4 +1,5 @@
 //! The runbook of `docs/recovery.md`, on real processes.
+#![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 mod support;
 
