@@ -32,7 +32,7 @@ less than the withholding lasts. So it must either lose that quote or expire. `k
 
 **Also after a second start.** Seeds 301382, 304138 and 305835 have a wrong winner after a restart that follows the dealer's disk loss by 3.5 to 4.3 s. By reading, the log stays marked as outdated for the quote timeout plus 9 s,
 and the second process withholds every request that may precede its own start. Logging the first start's bound could narrow that, and was not built. The oracle does not excuse these seeds.
-`keep_the_best_quote_for_a_short_lived_order_across_a_restart_that_follows_a_disk_loss` is expected to fail.
+`keep_the_best_quote_for_a_short_lived_order_after_a_disk_loss_and_a_restart` is expected to fail. It needs no seed: 305835 stopped showing the fault when other messages changed its schedule.
 
 **Failed attempt: an immediate repeat.** The coordinator refused a withheld request's auction as busy for 500 ms, while the attempt had a quote timeout to spare. On virtual time, orders of 5 to 14 s then traded at the best quote after 1.7 s,
 and those of 3 and 4 s still did not. But nobody knows yet whether the withheld quote is the best, so an order whose *worse* dealer has lost its disk waited as long, and

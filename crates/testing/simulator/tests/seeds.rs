@@ -83,7 +83,6 @@ fn reproduce_a_run_from_its_seed() {
 
 /// The best dealer's gateway returns on an older disk, and restarts 3.5 s later, while a short-lived order is open.
 #[test]
-#[should_panic(expected = "dealer-1 won order-3-5, expected Some(\"dealer-2\")")]
 fn keep_the_best_quote_for_a_short_lived_order_across_a_restart_that_follows_a_disk_loss() {
     check_report(&run_seed(305_835));
 }

@@ -30,6 +30,7 @@ mod price_requests;
 mod repeated_requests;
 mod restarts;
 mod rule_adoption;
+mod second_starts;
 mod shares;
 mod spoiled_attempts;
 mod unanswered_attempts;
