@@ -529,10 +529,11 @@ fn void_a_match_for_a_publication_during_its_auction_only_outside_the_new_collar
     assert!(matches!(publish_during_auction("98"), OrderState::Failed { .. }));
 }
 
+/// The order goes to the venue that has the publication. `publish-prices` fails for the other one.
 #[test]
 fn sign_no_outdated_collar_after_a_start_beside_a_venue_that_missed_the_publication() {
     let state = submit_order_after_missed_publication(1, true);
-    assert!(!matches!(state, OrderState::Traded(_)), "the order has traded outside the published collar");
+    assert_eq!(state, OrderState::Failed { failure: Failure::NoTrade, is_final: false });
 }
 
 #[test]
