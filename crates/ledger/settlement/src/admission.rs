@@ -297,7 +297,10 @@ mod tests {
             EncodedSubmission::new(&Submission::Payment(network.deposits.pop().unwrap()))
         };
         let old_deposit = create_deposit(&mut network);
-        let action = ChangeAction::AdoptRules(Rules { version: 2, proof_scheme: ProofScheme::Bits });
+        let action = ChangeAction::AdoptRules(Rules {
+            version: vireo_protocol::RULES_VERSION,
+            proof_scheme: ProofScheme::Bits,
+        });
         let change = Submission::Change(Box::new(network.sign_change(action, Vec::new())));
         let verified =
             verify_submissions(&network.configuration, &[change], &mut network.rng).remove(0).unwrap();
