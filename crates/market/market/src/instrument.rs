@@ -148,11 +148,18 @@ impl Instrument {
         }
     }
 
-    /// Returns the first two consecutive currency codes of the id, as in `EURGBP`, `eur-gbp` or `FX.EURGBP.SPOT`.
-    /// A bond's id must consist of them.
+    /// Returns the pair's own currencies in the order in which the id has them, as in `FXEURGBP` or `USD.EURUSD`, or else
+    /// its first two consecutive currency codes, as in `eur-gbp` or `FX.EURGBP.SPOT`. A bond's id must consist of them.
     pub(crate) fn find_spelled_pair(&self) -> Option<(Currency, Currency)> {
-        let id = self.id.as_str();
+        let id = self.id.as_str().to_ascii_uppercase();
         let words = Vec::from_iter(id.split(|character: char| !character.is_ascii_alphabetic()));
+        let find_own_pair = |letters: &str| {
+            let InstrumentKind::Fx { base_currency } = self.kind else { return None };
+            let pairs = [(base_currency, self.currency), (self.currency, base_currency)];
+            pairs
+                .into_iter()
+                .find(|(first, second)| letters.contains(&[first.as_str(), second.as_str()].concat()))
+        };
         let parse_pair = |index: usize| {
             let letters = words[index..].concat();
             let is_word_aligned = words[index].len() == 3 || words[index].len() >= 6;
@@ -165,7 +172,9 @@ impl Instrument {
             let pair = (letters.get(..3)?.parse().ok()?, letters.get(3..6)?.parse().ok()?);
             (is_word_aligned && is_candidate).then_some(pair)
         };
-        (0..words.len()).find_map(parse_pair)
+        (words.iter().find_map(|word| find_own_pair(word)))
+            .or_else(|| find_own_pair(&words.concat()))
+            .or_else(|| (0..words.len()).find_map(parse_pair))
     }
 
     /// Returns whether the id spells one of the pair's currencies in the other's position. Only a stored market has such a pair.

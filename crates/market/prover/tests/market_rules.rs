@@ -483,6 +483,11 @@ fn refuse_a_listing_whose_id_spells_other_terms() {
             "{id}"
         );
     }
+    for id in ["FXEURGBP", "GBP.EURGBP", "ALL-EURGBP", "TOP-EUR-GBP"] {
+        let pair = create_pair(id, "EUR", "GBP");
+        assert_eq!((pair.check_listing(), pair.is_inverted_pair()), (Ok(()), false), "{id}");
+        assert!(is_refused(create_pair(id, "GBP", "EUR")), "{id}");
+    }
     assert!(is_refused(create_bond("EURGBP", |_| {})));
     for instrument in [create_pair("CABLE", "GBP", "USD"), create_bond("ALL-USD-2034", |_| {})] {
         assert_eq!(instrument.check_listing(), Ok(()), "{instrument:?}");
