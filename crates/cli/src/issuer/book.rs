@@ -65,7 +65,7 @@ fn read_custody_file(
     const AMOUNT: Column = Column::required("amount", ColumnKind::Amount);
     let mut totals = BTreeMap::new();
     let table = vireo_tables::Table::open_with_options(path, &[ASSET, AMOUNT], options)?;
-    table.check_titles(|cell| find_asset(market, cell).is_ok())?;
+    table.check_titles(&[&|cell| find_asset(market, cell).is_ok()])?;
     table.visit_rows(|row| {
         let asset = find_asset(market, row.parse_text(ASSET)?)
             .map_err(|reason| row.create_value_error(ASSET, reason))?;

@@ -153,7 +153,9 @@ async fn check_respelled_ids(
 }
 
 fn read_deposits(table: &Table, market: &Market) -> Result<Vec<NewDeposit>, InputError> {
-    table.check_titles(|cell| find_asset(market, cell).is_ok())?;
+    table.check_titles(&[&|cell| find_asset(market, cell).is_ok(), &|cell| {
+        find_member(market, cell).is_ok()
+    }])?;
     table.check_unaltered_ids(DEPOSIT_ID)?;
     let (mut deposits, mut ids) = (Vec::new(), HashSet::new());
     table.visit_rows(|row| {

@@ -76,7 +76,6 @@ pub fn create_order(
 
 pub fn open_order_table(path: &Path, options: &TableOptions) -> Result<Table, InputError> {
     let table = Table::open_with_options(path, &COLUMNS, options)?;
-    table.check_titles(|cell| Side::parse_keyword(cell).is_ok())?;
     table.check_unaltered_ids(ORDER_ID)?;
     Ok(table)
 }
@@ -91,6 +90,8 @@ pub fn read_orders(
     client: &MemberId,
     is_new: &dyn Fn(&str) -> bool,
 ) -> Result<Vec<NewOrder>, InputError> {
+    let is_instrument = |cell: &str| find_order_instrument(market, cell, false).is_ok();
+    table.check_titles(&[&|cell| Side::parse_keyword(cell).is_ok(), &is_instrument])?;
     let mut orders: Vec<(NewOrder, Vec<NumberedLine>)> = Vec::new();
     let mut order_indexes = HashMap::new();
     table.visit_rows(|row| {
@@ -298,7 +299,7 @@ mod tests {
         );
         assert_eq!([orders[0].dealers.len(), orders[1].dealers.len()], [2, 0]);
 
-        let export = "\u{feff}Orders for Friday\r\n\r\nOrder ID;Line;Instrument ID;Side;Quantity;Limit Price;Dealers;Mode\r\n\
+        let export = "\u{feff}Orders for Friday\r\nTotal;Buy;1000000;USD\r\n\r\nOrder ID;Line;Instrument ID;Side;Quantity;Limit Price;Dealers;Mode\r\n\
                       A1;;us91282clf67;BUY;1.000.000,00;99-16+;Dealer-1, DEALER-0;\r\n;;;;;;;\r\n\
                       P1;1;US91282CLF67;Sell;5000;;;Proven\r\nP1;2;eurusd;Sell;2.500,50;1,0825;;Proven\r\n";
         assert_eq!(read_text(export, create_market_spec()).unwrap(), orders);

@@ -191,12 +191,20 @@ impl Header {
     }
 
     /// A row with fewer values than a data row needs is a total, such as `Buy,5000000`.
-    pub fn check_titles(&self, source: &Source, is_name: impl Fn(&str) -> bool) -> Result<(), InputError> {
+    pub fn check_titles(
+        &self,
+        source: &Source,
+        name_checks: &[&dyn Fn(&str) -> bool],
+    ) -> Result<(), InputError> {
         let required_count = self.fields.iter().filter(|(column, _)| column.is_required).count();
         let is_amount_or_price = |cell: &str| {
-            let is_in_32nds =
-                |(whole, ticks): (&str, &str)| is_number(whole) && is_number(ticks.trim_end_matches('+'));
-            is_number(cell) || cell.split_once('-').is_some_and(is_in_32nds)
+            // Four digits before the hyphen are a year.
+            let is_in_32nds = |(whole, ticks): (&str, &str)| {
+                whole.len() < 4 && is_number(whole) && is_number(ticks.trim_end_matches('+'))
+            };
+            let is_compact_date =
+                cell.len() == 8 && cell.starts_with("20") && cell.parse::<jiff::civil::Date>().is_ok();
+            (is_number(cell) && !is_compact_date) || cell.split_once('-').is_some_and(is_in_32nds)
         };
         for delimiter in DELIMITERS {
             let mut records = Records::new(&source.text[..self.start_offset], self.title_offset, delimiter);
@@ -204,7 +212,7 @@ impl Header {
                 let values = Vec::from_iter(record.iter().map(str::trim).filter(|cell| !cell.is_empty()));
                 if values.len() >= required_count.min(MIN_DATA_ROW_VALUES)
                     && values.iter().any(|cell| is_amount_or_price(cell))
-                    && values.iter().any(|cell| is_name(cell))
+                    && name_checks.iter().all(|is_name| values.iter().any(|cell| is_name(cell)))
                 {
                     return Err(self.create_leading_row_error(source, position.0));
                 }

@@ -45,7 +45,7 @@ pub fn read_reference_prices(
         "the market file",
         market.instruments.iter().map(|instrument| instrument.id.as_str()),
     );
-    table.check_titles(|cell| market.resolve_instrument(cell).is_ok() || ids.find_index(cell).is_ok())?;
+    table.check_titles(&[&|cell| market.resolve_instrument(cell).is_ok() || ids.find_index(cell).is_ok()])?;
     let mut prices = BTreeMap::new();
     table.visit_rows(|row| {
         let instrument = match market.resolve_instrument(row.get_cell(INSTRUMENT_ID)) {
@@ -81,7 +81,7 @@ pub fn load_currency_values(
 }
 
 pub fn read_currency_values(table: &Table) -> Result<BTreeMap<Currency, ReferenceValue>, InputError> {
-    table.check_titles(|cell| cell.parse::<Currency>().is_ok())?;
+    table.check_titles(&[&|cell| cell.parse::<Currency>().is_ok()])?;
     let mut values = BTreeMap::new();
     table.visit_rows(|row| {
         match values.insert(row.parse_value(CURRENCY)?, row.parse_number(REFERENCE_VALUE, str::parse)?) {

@@ -110,10 +110,10 @@ impl Table {
         })
     }
 
-    /// Refuses a row above the header that has a number and a cell for which `is_name` holds, such as a side or an asset.
-    /// Every data row has both, whatever its columns and its delimiter.
-    pub fn check_titles(&self, is_name: impl Fn(&str) -> bool) -> Result<(), InputError> {
-        self.header.check_titles(&self.source, is_name)
+    /// Refuses a row above the header that has an amount or a price, and for each of `name_checks` a cell that passes it, such as a
+    /// side and an instrument. Every data row has those, whatever its columns and its delimiter.
+    pub fn check_titles(&self, name_checks: &[&dyn Fn(&str) -> bool]) -> Result<(), InputError> {
+        self.header.check_titles(&self.source, name_checks)
     }
 
     /// Reads a row that starts with `#` as data, for a caller that takes no action on any row.

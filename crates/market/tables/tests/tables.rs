@@ -24,7 +24,7 @@ fn read_ids(text: &str, ignored_columns: &[&str]) -> Result<Vec<String>, InputEr
     let (table, mut ids) =
         (Table::open_with_options(write_file(text).path(), &SCHEMA, &options)?, Vec::new());
     table.check_unaltered_ids(ID)?;
-    table.check_titles(|cell| cell == "USD")?;
+    table.check_titles(&[&|cell| cell == "USD"])?;
     table.visit_rows(|row| row.parse_text(ID).map(|id| ids.push(id.to_owned())))?;
     Ok(ids)
 }
@@ -102,7 +102,9 @@ fn refuse_a_row_above_the_header_that_has_other_columns() {
         let error = read_ids(&format!("Orders\n{row}\n\nid,amount,price\nB,2,99\n"), &[]).expect_err(row);
         assert!(error.line == Some(2) && error.message.contains("--skip-rows 2"), "{error}");
     }
-    for title in ["Currency,USD", "Rows,1", "Amounts in USD, 2027", "USD,2027-01-29"] {
+    for title in
+        ["Currency,USD", "Rows,1", "Amounts in USD, 2027", "USD,2027-01-29", "USD,20270129", "USD,2027-01"]
+    {
         assert_eq!(read_ids(&format!("{title}\nid,amount,price\nB,2,99\n"), &[]).unwrap(), ["B"], "{title}");
     }
 }
@@ -119,7 +121,7 @@ fn skip_and_show_the_lines_that_the_user_names() {
     };
     let table = open_table(1).unwrap();
 
-    assert_eq!(table.check_titles(|cell| cell == "USD"), Ok(()));
+    assert_eq!(table.check_titles(&[&|cell| cell == "USD"]), Ok(()));
     let summary = table.summarize().unwrap().to_string();
     let expected_end = ": 1 data rows\n  skipped line 1 above the header: \"USD,1\"\n  skipped line 3 above the header: \"Orders\"";
     assert!(summary.ends_with(expected_end), "{summary}");
