@@ -1,7 +1,12 @@
 //! Splits, transfers, withdrawals and reads of the ledger.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use vireo_gateway::api::*;
-use vireo_protocol::{BondBalance, Event, Mode, PaymentKind, Submission};
+use vireo_protocol::{
+    BondBalance, Event, Mode, PaymentKind, Submission,
+    rpc::{LedgerRequest, LedgerResponse, Query, ReadRequest},
+};
 use vireo_prover::{
     AccountKeys, PaymentDraft, PayoutDraft,
     testing::{OPENING_BOND, derive_test_key, derive_test_keys},
@@ -53,6 +58,40 @@ fn split_transfer_and_withdraw() {
             "{reply:?}"
         );
     }
+}
+
+#[test]
+fn list_no_receipt_that_the_balances_lack() {
+    let mut fixture = Fixture::new(1);
+    fixture.deposit_notes(CLIENT, "USD", &[1_000]);
+    let (gateway, page_request_ids) = (get_gateway(CLIENT), RefCell::new(BTreeSet::new()));
+    // Only the reads of one account are answered, so the gateway's subscription falls behind the ledger.
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let Ok(LedgerRequest::Read(ReadRequest {
+            request_id, query: Query::Records { cursors, .. }, ..
+        })) = envelope.decode()
+            && (*sender, cursors.len()) == (gateway, 1)
+        {
+            page_request_ids.borrow_mut().insert(request_id);
+        }
+        !matches!(envelope.decode(), Ok(LedgerResponse::Read { request_id, .. })
+            if envelope.peer == gateway && !page_request_ids.borrow().contains(&request_id))
+    });
+    fixture.network.create_funding(CLIENT, vec![(fixture.network.get_asset_id("USD"), 500)]);
+    fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+    fixture.run_for(500);
+    let count_receipts = |fixture: &mut Fixture| {
+        let call = Call::ListReceipts { member: parse_member(CLIENT), first_sequence: 0, max_count: 10 };
+        let Ok(Reply::Receipts(receipts)) = fixture.send_call(CLIENT, call) else {
+            panic!("expected receipts")
+        };
+        receipts.len()
+    };
+
+    assert_eq!(count_receipts(&mut fixture), 1);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    assert_eq!((fixture.get_balance(CLIENT, "USD")[0], count_receipts(&mut fixture)), (1_500, 2));
 }
 
 #[test]
