@@ -4,11 +4,15 @@ import http.client
 import json
 import socket
 from contextlib import closing
+from typing import Any
 
-from support import TIMEOUT_S, Sandbox
+import pytest
+from support import AUTOMATIC_DEALERS, TIMEOUT_S, Sandbox
 from test_fix_ordering import encode_message, read_messages
 
 from vireo import Client
+
+MAX_WAIT_S = 60
 
 
 def send_and_shut_down(address: str, data: bytes) -> socket.socket:
@@ -28,6 +32,37 @@ def test_apply_and_answer_a_half_closed_request(sandbox: Sandbox, dealer: Client
         assert connection.recv(4096).startswith(b"HTTP/1.1 200")
 
     assert dealer.get_controls().is_kill_switch_on
+
+
+def send_half_closed_wait(endpoint: dict[str, str], method: str, path: str, body: str = "") -> Any:
+    """Fails with a timeout if the server continues to wait."""
+    headers = f"Authorization: Bearer {endpoint['token']}\r\nContent-Length: {len(body)}"
+    request = f"{method} {path}wait_ms={MAX_WAIT_S * 1000} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
+    with send_and_shut_down(endpoint["rest_url"], request.encode()) as connection:
+        connection.settimeout(MAX_WAIT_S / 2)
+        with http.client.HTTPResponse(connection) as response:
+            response.begin()
+            assert response.status == 200
+            return json.load(response)
+
+
+@pytest.mark.parametrize("path", ["/v1/events?", "/v1/movements?cursor=1000000000&"])
+def test_end_a_long_poll_at_the_end_of_its_input(sandbox: Sandbox, path: str) -> None:
+    is_issuer = "movements" in path
+    endpoint = sandbox.load_endpoints()["issuers"][0] if is_issuer else sandbox.get_gateway("client-4")
+
+    assert send_half_closed_wait(endpoint, "GET", path)["items"] == []
+
+
+def test_submit_a_half_closed_order_without_waiting_for_its_trade(
+    sandbox: Sandbox, client: Client, order_id: str
+) -> None:
+    line = {"instrument": "EURUSD", "side": "buy", "quantity": "1000"}
+    order = {"order_id": order_id, "dealers": AUTOMATIC_DEALERS, "mode": "optimistic", "lines": [line]}
+
+    status = send_half_closed_wait(sandbox.get_gateway("client-1"), "POST", "/v1/orders?", json.dumps(order))
+
+    assert (status["is_final"], client.wait_for_order(order_id).status) == (False, "settled")
 
 
 def test_answer_a_fix_logout_before_a_half_close(sandbox: Sandbox) -> None:

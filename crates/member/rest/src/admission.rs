@@ -10,7 +10,7 @@ use axum::{
     response::Response,
 };
 use futures_util::TryStreamExt;
-use vireo_gateway::front_end::{ByteBudget, ConnectionSlot, Reservation};
+use vireo_gateway::front_end::{ByteBudget, ConnectionSlot, InputMonitor, Reservation};
 use vireo_market::MemberId;
 
 use crate::{
@@ -30,10 +30,11 @@ const BODY_EXPANSION_FACTOR: usize = 8;
 pub(crate) async fn admit_request(
     State(service): State<Arc<Service>>,
     Extension(slot): Extension<Arc<ConnectionSlot>>,
+    Extension(input): Extension<InputMonitor>,
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = Caller::authenticate(&service, request.headers()).await?;
+    let caller = Caller::authenticate(&service, request.headers(), input).await?;
     let member = caller.get_member();
     slot.assign_member(&member);
     let _permit = service.acquire_request_permit(&member)?;

@@ -8,7 +8,7 @@ use axum::{
     http::{HeaderMap, header, request::Parts},
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use vireo_gateway::front_end::Identity;
+use vireo_gateway::front_end::{Identity, InputMonitor};
 use vireo_market::MemberId;
 
 use crate::{
@@ -21,10 +21,15 @@ use crate::{
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     pub service: Arc<Service>,
+    pub input: InputMonitor,
 }
 
 impl Caller {
-    pub async fn authenticate(service: &Arc<Service>, headers: &HeaderMap) -> Result<Self> {
+    pub async fn authenticate(
+        service: &Arc<Service>,
+        headers: &HeaderMap,
+        input: InputMonitor,
+    ) -> Result<Self> {
         let token = get_bearer_token(headers)?;
         if service.directory.borrow().credentials.is_awaiting_admission(token) {
             service.wait_until_ready().await?;
@@ -33,7 +38,7 @@ impl Caller {
             service.directory.borrow().credentials.authenticate(token).cloned().ok_or_else(|| {
                 Error::new(ErrorCode::Unauthenticated, "the token belongs to no member of this gateway")
             })?;
-        Ok(Self { identity, service: service.clone() })
+        Ok(Self { identity, service: service.clone(), input })
     }
 
     pub fn get_member(&self) -> MemberId {

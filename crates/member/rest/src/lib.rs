@@ -53,13 +53,15 @@ async fn serve_router(mut listener: Listener, router: axum::Router) -> anyhow::R
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // Otherwise hyper copies each response into a buffer that no budget counts.
     builder.writev(true);
-    // Otherwise the end of input cancels a complete request, which may be the kill switch.
+    // Otherwise the end of input cancels a complete request, which may be the kill switch. It ends only a `wait_ms`.
     builder.half_close(true);
     loop {
-        let (Connection { stream, slot }, address) = listener.accept_connection().await;
+        let (connection, address) = listener.accept_connection().await;
+        let (input, Connection { stream, slot }) = (connection.create_input_monitor(), connection);
         let router = TowerToHyperService::new(router.clone());
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(slot.clone());
+            request.extensions_mut().insert(input.clone());
             router.call(request)
         });
         let connection = builder.serve_connection(TokioIo::new(stream), service).with_upgrades();

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    net::Shutdown,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -10,10 +11,10 @@ use std::{
 
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     sync::oneshot,
-    time::{Instant, Sleep, sleep},
+    time::{Instant, Sleep, sleep, timeout},
 };
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -33,9 +34,39 @@ pub struct Connection {
     pub slot: Arc<ConnectionSlot>,
 }
 
+impl Connection {
+    pub fn create_input_monitor(&self) -> InputMonitor {
+        let socket = match &self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_ref().0,
+        };
+        InputMonitor(socket.stream.clone())
+    }
+}
+
+/// Detects the end of a connection's input without reading it. The socket stays open while a monitor exists.
+#[derive(Clone)]
+pub struct InputMonitor(Arc<TcpStream>);
+
+impl InputMonitor {
+    /// Returns the output of `future`, or `None` after `duration` or once the peer has closed its sending side.
+    pub async fn run_until_closed<T>(
+        &self,
+        duration: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = timeout(duration, future) => result.ok(),
+            // This interest includes the end of input but, unlike `READABLE`, no unread bytes, such as TLS's closing message.
+            _ = self.0.ready(Interest::PRIORITY) => None,
+        }
+    }
+}
+
 /// A TCP stream whose reads and writes fail once `eviction` has completed.
 pub struct Socket {
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     eviction: oneshot::Receiver<()>,
     /// Present once the sending side is shut down: the timer that ends the shutdown, and its latest deadline.
     drain: Option<(Pin<Box<Sleep>>, Instant)>,
@@ -53,15 +84,32 @@ impl Socket {
         options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
         options.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         options.set_tcp_user_timeout(Some(write_timeout))?;
-        Ok(Self { stream, eviction, drain: None })
+        Ok(Self { stream: Arc::new(stream), eviction, drain: None })
     }
 
     /// Also registers the task of `context` to be woken by an eviction.
-    fn get_stream(&mut self, context: &mut Context) -> io::Result<Pin<&mut TcpStream>> {
+    fn get_stream(&mut self, context: &mut Context) -> io::Result<&TcpStream> {
         if self.eviction.is_terminated() || Pin::new(&mut self.eviction).poll(context).is_ready() {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "evicted by a newer connection"));
         }
-        Ok(Pin::new(&mut self.stream))
+        Ok(&self.stream)
+    }
+
+    /// Runs `transfer_bytes` whenever `poll_ready` allows, until it does not block.
+    fn poll_transfer(
+        &mut self,
+        context: &mut Context,
+        poll_ready: fn(&TcpStream, &mut Context) -> Poll<io::Result<()>>,
+        mut transfer_bytes: impl FnMut(&TcpStream) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        let stream = self.get_stream(context)?;
+        loop {
+            ready!(poll_ready(stream, context))?;
+            match transfer_bytes(stream) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
     }
 }
 
@@ -71,13 +119,14 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.get_stream(context)?.poll_read(context, buffer)
+        self.poll_transfer(context, TcpStream::poll_read_ready, |stream| stream.try_read_buf(buffer))
+            .map_ok(drop)
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.get_stream(context)?.poll_write(context, bytes)
+        self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream.try_write(bytes))
     }
 
     fn poll_write_vectored(
@@ -85,7 +134,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.get_stream(context)?.poll_write_vectored(context, slices)
+        self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream.try_write_vectored(slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -93,14 +142,14 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.get_stream(context)?.poll_flush(context)
+        Poll::Ready(self.get_stream(context).map(drop))
     }
 
     /// Also discards the peer's remaining input. Closing a socket with unread input resets the connection, and a
     /// peer that is still sending would then never read the response that says why.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         if self.drain.is_none() {
-            ready!(self.get_stream(context)?.poll_shutdown(context))?;
+            SockRef::from(self.get_stream(context)?).shutdown(Shutdown::Write)?;
             self.drain = Some((Box::pin(sleep(DRAIN_IDLE_TIMEOUT)), Instant::now() + MAX_DRAIN_DURATION));
         }
         let mut bytes = [0; 16 << 10];

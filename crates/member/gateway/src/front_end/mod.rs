@@ -17,7 +17,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use clock::LedgerClock;
-pub use connection::{Connection, Socket};
+pub use connection::{Connection, InputMonitor, Socket};
 pub use credentials::{Credentials, Identity};
 pub use listener::Listener;
 pub use readiness::{RECONNECTION_PERIOD, Readiness};

@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use serde::Deserialize;
-use tokio::time::Instant;
 use utoipa::IntoParams;
+use vireo_gateway::front_end::InputMonitor;
 use vireo_issuer::api::MovementFilter;
 use vireo_protocol::Nullifier;
 
@@ -162,24 +162,28 @@ pub(super) struct MovementParameters {
     responses((status = 200, description = "A page of movements.", body = MovementPage)))]
 pub(super) async fn list_movements(
     service: Service,
+    Extension(input): Extension<InputMonitor>,
     Query(parameters): Query<MovementParameters>,
 ) -> Result<Json<MovementPage>> {
     let (first_index, limit) = (parse_cursor(parameters.cursor.as_deref())?, parse_limit(parameters.limit)?);
-    let deadline = Instant::now() + parse_wait(parameters.wait_ms)?.unwrap_or_default();
+    let wait = parse_wait(parameters.wait_ms)?;
     service.client.get_supply(parameters.min_height.unwrap_or(0)).await?;
-    loop {
-        let movements = service.client.list_movements(first_index, limit as u32, MovementFilter::All).await?;
-        if !movements.is_empty() || Instant::now() >= deadline {
-            let (market, next_cursor) =
-                (service.get_market(), (first_index + movements.len() as u64).to_string());
-            let items = movements
-                .into_iter()
-                .map(|movement| Movement::new(&market, movement))
-                .collect::<Result<_>>()?;
-            return Ok(Json(MovementPage { items, next_cursor }));
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    let read_page = || service.client.list_movements(first_index, limit as u32, MovementFilter::All);
+    let mut movements = read_page().await?;
+    if let Some(wait) = wait {
+        let poll_movements = async {
+            while movements.is_empty() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                movements = read_page().await?;
+            }
+            Ok::<_, Error>(())
+        };
+        input.run_until_closed(wait, poll_movements).await.transpose()?;
     }
+    let (market, next_cursor) = (service.get_market(), (first_index + movements.len() as u64).to_string());
+    let items =
+        movements.into_iter().map(|movement| Movement::new(&market, movement)).collect::<Result<_>>()?;
+    Ok(Json(MovementPage { items, next_cursor }))
 }
 
 /// Get the outstanding amount of each asset

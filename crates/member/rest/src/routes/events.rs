@@ -11,7 +11,7 @@ use axum::{
 };
 use futures_util::SinkExt;
 use serde::Deserialize;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use utoipa::IntoParams;
 use vireo_gateway::front_end::{ByteBudget, ConnectionSlot};
 use vireo_market::MemberId;
@@ -78,7 +78,11 @@ pub(super) async fn list_events(
     caller.hub.wait_until_current(&caller.identity.member).await?;
     let mut items = subscription.read_events(limit).await?;
     if let Some(wait) = wait.filter(|_| items.is_empty()) {
-        items = timeout(wait, subscription.receive_events(limit)).await.unwrap_or(Ok(Vec::new()))?;
+        items = caller
+            .input
+            .run_until_closed(wait, subscription.receive_events(limit))
+            .await
+            .unwrap_or(Ok(Vec::new()))?;
     }
     Ok(Json(EventPage { items, next_cursor: subscription.format_cursor() }))
 }

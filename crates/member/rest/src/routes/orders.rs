@@ -130,7 +130,9 @@ async fn wait_for_final_report(
     if report.status.is_final() {
         return Ok(report);
     }
-    tokio::time::timeout(wait, wait_for_final_event(subscription, report.status.nullifier))
+    caller
+        .input
+        .run_until_closed(wait, wait_for_final_event(subscription, report.status.nullifier))
         .await
         .unwrap_or(Ok(()))?;
     Ok(caller.client.get_order(caller.get_member(), report.status.order_id).await?)
