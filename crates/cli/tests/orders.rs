@@ -241,3 +241,21 @@ fn apply_no_row_of_a_file_again_under_a_rewritten_id_and_none_of_a_truncated_fil
         );
     }
 }
+
+#[test]
+fn refuse_an_id_in_another_encoding_after_the_gateway_has_lost_its_disk() {
+    let test = TestNetwork::start("1x1x1");
+    test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
+    let submit_row = |id: &str, expected_status, expected_text: &str| {
+        let text = format!(
+            "order_id,instrument_id,side,quantity,limit_price,dealers,mode\n{id},EURUSD,buy,1000,,,proven\n"
+        );
+        fs::write(test.get_path("rows.csv"), text).unwrap();
+        test.check_error("order submit-file rows.csv", expected_status, expected_text);
+    };
+    submit_row("Zürich-1", 0, "1 data rows");
+
+    test.replace_data(None);
+
+    submit_row("ZГјrich-1", 2, "\"Zürich-1\", whose id a program may have rewritten");
+}

@@ -7,7 +7,7 @@ use vireo_gateway::api::{ApiError, ErrorCode, GatewayClient, NewOrder};
 use vireo_market::MemberId;
 use vireo_tables::SuspectIds;
 
-use super::{orders::list_known_ids, retry_call};
+use super::{orders::list_known_ids, retry_call, terms::parse_id};
 use crate::output::InvalidArgument;
 
 /// The number of the account's latest ledger events whose orders are compared.
@@ -28,7 +28,14 @@ pub async fn check_respelled_ids(
     }
     let context = "cannot compare the file's ids with the earlier ones, so no order was submitted";
     let suspect_ids = SuspectIds::new(suspects.iter().map(|order| order.order_id.as_str()).enumerate());
-    for earlier_id in list_recent_ids(client, member).await.context(context)? {
+    // The ledger finds these at any age, also for a gateway that has lost its disk.
+    let originals = Vec::from_iter(suspects.iter().flat_map(|order| {
+        let ids = SuspectIds::list_originals(&order.order_id).filter(|id| parse_id(id).is_ok());
+        ids.map(|order_id| NewOrder { order_id, ..order.clone() })
+    }));
+    let mut earlier_ids = list_recent_ids(client, member).await.context(context)?;
+    earlier_ids.extend(list_known_ids(client, member, &originals).await?);
+    for earlier_id in earlier_ids {
         for order in suspect_ids.list_respellings(&earlier_id).into_iter().map(|index| &suspects[index]) {
             let repeat = NewOrder { order_id: earlier_id.clone(), ..order.clone() };
             match retry_call(async || client.check_order(member.clone(), repeat.clone()).await).await {

@@ -2,7 +2,7 @@
 //!
 //! Such an id is refused only if its possible original is known and has equal terms, which the caller compares.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use encoding_rs::*;
 
@@ -57,6 +57,11 @@ impl SuspectIds {
 
     pub fn is_suspect(id: &str) -> bool {
         !id.is_ascii() || split_date(id).is_some()
+    }
+
+    /// Returns each other id whose UTF-8 reads as `id` in another encoding.
+    pub fn list_originals(id: &str) -> impl Iterator<Item = String> {
+        BTreeSet::from_iter(list_decodings(id)).into_iter().filter(move |original| original != id)
     }
 
     /// Returns the index of each id that may be another spelling of `known_id`.
