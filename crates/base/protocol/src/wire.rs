@@ -41,6 +41,8 @@ pub enum Channel {
     BatchBody = 29,
     Register = 30,
     Heartbeat = 31,
+    /// Between the replicas of one node.
+    Replication = 32,
 }
 
 /// A type that travels on exactly one channel.

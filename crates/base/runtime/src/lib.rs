@@ -37,7 +37,8 @@ pub use http::HttpServer;
 pub use lease::{LeaseRequest, LeaseResponse, LeaseTable};
 pub use log::{
     EntryGeneration, Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, MAX_ENTRY_BYTES,
-    RecoveredEntries, check_segments, find_tail_position, is_segment_path, measure_segment,
+    RecoveredEntries, SegmentView, check_segments, find_tail_position, get_segment_path, is_segment_path,
+    measure_segment,
 };
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};

@@ -138,3 +138,25 @@ fn write_again_the_entries_that_a_failed_sync_left_only_in_the_page_cache() {
 
     assert_eq!(recover_entries(directory.path()).unwrap(), [&b"synced"[..], b"cached", b"last"]);
 }
+
+#[test]
+fn truncate_to_each_earlier_end_and_refuse_a_later_one() {
+    let (directory, options) =
+        (tempfile::tempdir().unwrap(), LogOptions { segment_bytes: 100, ..LogOptions::default() });
+    let entries = Vec::from_iter((0..9).map(|byte| vec![byte; 20]));
+    let (mut log, _) = open_log(directory.path(), options).unwrap();
+    let mut ends = vec![log.get_end_position()];
+    for entry in &entries {
+        log.append(entry, 0).unwrap();
+        ends.push(log.get_end_position());
+    }
+    log.sync().unwrap();
+    drop(log);
+    for entry_count in (0..entries.len()).rev() {
+        Log::truncate(directory.path(), ends[entry_count]).unwrap();
+        assert!(Log::truncate(directory.path(), ends[entry_count + 1]).is_err());
+        let (log, recovered_entries) = open_log(directory.path(), options).unwrap();
+        assert_eq!(recovered_entries, entries[..entry_count]);
+        assert_eq!(log.get_end_position(), ends[entry_count]);
+    }
+}

@@ -129,6 +129,22 @@ impl LogReader {
     }
 }
 
+/// The bytes that a segment had at one time. They stay readable after the segment is pruned.
+pub struct SegmentView {
+    pub index: u32,
+    pub length: u64,
+    segment: Arc<Segment>,
+}
+
+impl SegmentView {
+    /// Returns at most `max_bytes` from `offset`, which must not exceed the length.
+    pub fn read_bytes(&self, offset: u64, max_bytes: usize) -> Result<Vec<u8>, LogError> {
+        let mut bytes = vec![0; (self.length - offset).min(max_bytes as u64) as usize];
+        self.segment.file.read_exact_at(&mut bytes, offset).map_err(LogError::from_io(&self.segment.path))?;
+        Ok(bytes)
+    }
+}
+
 /// The segment that receives appends.
 struct ActiveSegment {
     index: u32,
@@ -241,8 +257,44 @@ impl Log {
         })
     }
 
+    /// Durably deletes the entries from `end` on in `directory`, whose log must not be open. `end` is an earlier result of
+    /// [`Log::get_end_position`]. If the log is shorter, this fails and changes nothing.
+    pub fn truncate(directory: &Path, end: LogPosition) -> Result<(), LogError> {
+        let segment = Segment::open(&get_segment_path(directory, end.segment_index), true)?;
+        let length = segment.get_file_length()?;
+        if length < end.offset.into() {
+            return Err(LogError::Corrupt { path: segment.path, offset: length });
+        }
+        let indexes = list_segment_indexes(directory).map_err(LogError::from_io(directory))?;
+        // Newest first, so that an interrupted truncation leaves no gap.
+        for index in indexes.into_iter().rev().take_while(|index| *index > end.segment_index) {
+            let path = get_segment_path(directory, index);
+            fs::remove_file(&path)
+                .and_then(|()| sync_directory(directory))
+                .map_err(LogError::from_io(&path))?;
+        }
+        segment.truncate_and_sync(end.offset.into())
+    }
+
     pub fn get_reader(&self) -> LogReader {
         self.reader.clone()
+    }
+
+    /// Returns the position that follows the last appended entry.
+    pub fn get_end_position(&self) -> LogPosition {
+        LogPosition { segment_index: self.active.index, offset: self.get_active_length() as u32 }
+    }
+
+    /// Returns every segment with the entries appended so far. Their bytes, each at its [`get_segment_path`], are a copy
+    /// of the log.
+    pub fn view_segments(&mut self) -> Result<Vec<SegmentView>, LogError> {
+        self.flush()?;
+        let create_view = |(&index, segment): (&u32, &Arc<Segment>)| {
+            let is_active = index == self.active.index;
+            let length = if is_active { self.active.written_length } else { segment.get_file_length()? };
+            Ok(SegmentView { index, length, segment: segment.clone() })
+        };
+        self.reader.segments.read().iter().map(create_view).collect()
     }
 
     /// Buffers `entry`. It is readable after [`Log::flush`] and durable after [`Log::sync`].
@@ -429,7 +481,7 @@ fn create_active_segment(
     Ok(ActiveSegment::new(index, segment, 0, SEGMENT_HEADER_BYTES))
 }
 
-fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
+pub fn get_segment_path(directory: &Path, index: u32) -> PathBuf {
     directory.join(format!("{index:010}{SEGMENT_SUFFIX}"))
 }
 

@@ -193,6 +193,10 @@ impl Segment {
         Ok(offset)
     }
 
+    pub(super) fn get_file_length(&self) -> Result<u64, LogError> {
+        Ok(self.file.metadata().map_err(LogError::from_io(&self.path))?.len())
+    }
+
     pub(super) fn truncate_and_sync(&self, length: u64) -> Result<(), LogError> {
         self.file.set_len(length).and_then(|()| self.file.sync_data()).map_err(LogError::from_io(&self.path))
     }

@@ -1,0 +1,94 @@
+//! What replicas send to each other.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_protocol::wire::{Channel, Message};
+
+use super::{
+    directory::Checkpoint,
+    holder::Holder,
+    recovery::Position,
+    types::{Entry, EntryId, Lineage, Vote},
+};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum ReplicaMessage {
+    Packet(Packet),
+    /// A part of an encoded [`Self::Packet`] that is too large for one message.
+    Fragment {
+        packet_id: u64,
+        offset: u64,
+        is_last: bool,
+        bytes: Vec<u8>,
+    },
+}
+
+impl Message for ReplicaMessage {
+    const CHANNEL: Channel = Channel::Replication;
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Packet {
+    /// A response repeats that of its request. Each start begins at a random value.
+    pub id: u64,
+    pub lineage: Option<Lineage>,
+    pub holder: Option<Holder>,
+    pub body: Body,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    Request(Request),
+    Response(Response),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    GetPosition,
+    Append { vote: Vote, previous_id: Option<EntryId>, entries: Vec<Entry>, committed_id: Option<EntryId> },
+    Vote { vote: Vote, last_id: Option<EntryId>, transferring_vote: Option<Vote>, is_pre_vote: bool },
+    TransferLeadership { vote: Vote, successor_index: u8, last_id: Option<EntryId> },
+    Snapshot { vote: Vote, transfer_id: u64, step: SnapshotStep },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum SnapshotStep {
+    Begin,
+    Chunk {
+        item: SnapshotItem,
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    /// Follows the acknowledgements of all chunks.
+    Finish(Checkpoint),
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum SnapshotItem {
+    Segment { log: String, index: u32 },
+    File { name: String },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Response {
+    Position(Position),
+    Appended { last_id: Option<EntryId> },
+    Conflict { id: EntryId, hint_ids: Option<Vec<EntryId>> },
+    HigherVote(Vote),
+    Vote { vote: Vote, is_granted: bool, last_id: Option<EntryId> },
+    Accepted,
+    Refused(Refusal),
+}
+
+#[derive(Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    #[error("the peer is recovering")]
+    Recovering,
+    #[error("the peer has another lineage")]
+    OtherLineage,
+    #[error("the peer is stopping")]
+    Stopping,
+    #[error("the peer is not receiving this snapshot")]
+    UnknownTransfer,
+    #[error("the peer has found the snapshot invalid: {0}")]
+    InvalidSnapshot(String),
+}

@@ -1,0 +1,173 @@
+//! Answers the peers' requests, within the limits that the recovery protocol sets.
+
+use std::sync::{Arc, OnceLock};
+
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use parking_lot::Mutex;
+
+use super::{
+    Disk, Raft,
+    link::{Link, LinkEvent, LinkReceiver},
+    messages::{Refusal, Request, Response},
+    recovery::Position,
+    snapshot::SnapshotReceiver,
+    types::{EntryId, Lineage},
+};
+use crate::{Obstacle, ReplicaState, Status, StorageError};
+
+/// Which candidates this replica may vote for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum VoteGate {
+    /// None, since an earlier process may have promised a leader its lease.
+    Closed,
+    /// Those whose last entry is at least this one.
+    Minimum(Option<EntryId>),
+    /// Any that Raft allows, including itself.
+    Open,
+}
+
+pub struct Server {
+    pub link: Arc<Link>,
+    /// `None` if the directory is not converted.
+    pub disk: Option<Disk>,
+    /// Set once the recovery protocol has raised the vote.
+    pub raft: OnceLock<Raft>,
+    pub vote_gate: Mutex<VoteGate>,
+    has_unconverted_entries: bool,
+    status: Arc<Mutex<Status>>,
+    snapshots: SnapshotReceiver,
+}
+
+impl Server {
+    pub fn new(
+        link: Arc<Link>,
+        disk: Option<Disk>,
+        has_unconverted_entries: bool,
+        status: Arc<Mutex<Status>>,
+    ) -> Self {
+        let (raft, vote_gate, snapshots) =
+            (OnceLock::new(), VoteGate::Closed.into(), SnapshotReceiver::default());
+        Self { link, disk, raft, vote_gate, has_unconverted_entries, status, snapshots }
+    }
+
+    pub fn get_position(&self) -> Position {
+        let Some(Disk { raft_log, applier }) = &self.disk else {
+            return Position { has_unconverted_entries: self.has_unconverted_entries, ..Position::default() };
+        };
+        let committed = applier.get_committed_state();
+        Position {
+            lineage: self.link.lineage,
+            vote: raft_log.get_vote(),
+            last_id: raft_log.get_last_id().max(committed.last_id),
+            marked_voters: raft_log.find_marker(committed.last_id).unwrap_or(committed.marked_voters),
+            has_unconverted_entries: false,
+            is_recovered: *self.vote_gate.lock() == VoteGate::Open,
+        }
+    }
+
+    /// Returns the lineage of a peer's request if this replica must adopt it, or `None` if the endpoint has closed.
+    pub async fn serve_requests(self: Arc<Self>, mut receiver: LinkReceiver) -> Option<Lineage> {
+        loop {
+            let (peer_index, id, lineage, request) = match receiver.receive_event().await? {
+                LinkEvent::Request { peer_index, id, lineage, request } => (peer_index, id, lineage, request),
+                LinkEvent::Connected { peer_index } => {
+                    if let Some(raft) = self.raft.get().cloned() {
+                        tokio::spawn(async move { raft.trigger().reset_backoff([peer_index]).await });
+                    }
+                    continue;
+                }
+            };
+            if lineage != self.link.lineage && !matches!(request, Request::GetPosition) {
+                // Before Raft runs, the recovery protocol decides that.
+                if let Some(lineage) = lineage.filter(|_| self.raft.get().is_some())
+                    && self.get_position().must_adopt(&lineage)
+                {
+                    return Some(lineage);
+                }
+                self.link.send_response(peer_index, id, Response::Refused(Refusal::OtherLineage));
+                continue;
+            }
+            // Tasks start in the order of their spawning, so pipelined entries reach Raft in order.
+            let server = self.clone();
+            tokio::spawn(async move {
+                // Whatever has failed reports its error itself.
+                let response =
+                    server.handle_request(request).await.unwrap_or(Response::Refused(Refusal::Stopping));
+                server.link.send_response(peer_index, id, response);
+            });
+        }
+    }
+
+    async fn handle_request(&self, request: Request) -> Result<Response, StorageError> {
+        let (Some(raft), Some(disk)) = (self.raft.get(), &self.disk) else {
+            return Ok(match request {
+                Request::GetPosition => Response::Position(self.get_position()),
+                _ => Response::Refused(Refusal::Recovering),
+            });
+        };
+        let vote_gate = *self.vote_gate.lock();
+        Ok(match request {
+            Request::GetPosition => Response::Position(self.get_position()),
+            Request::Append { vote, previous_id, entries, committed_id } => {
+                let request = AppendEntriesRequest {
+                    vote: vote.into(),
+                    prev_log_id: previous_id.map(Into::into),
+                    entries: entries.into_iter().map(Into::into).collect(),
+                    leader_commit: committed_id.map(Into::into),
+                };
+                match raft.append_entries(request).await.map_err(StorageError::from_raft)? {
+                    Ok(last_id) => Response::Appended { last_id: last_id.map(Into::into) },
+                    Err(AppendError::HigherVote(vote)) => Response::HigherVote(vote.into()),
+                    Err(AppendError::Conflict { log_id, hint }) => Response::Conflict {
+                        id: log_id.into(),
+                        hint_ids: hint.map(|hint| hint.log_ids.into_iter().map(Into::into).collect()),
+                    },
+                }
+            }
+            Request::Vote { vote, last_id, transferring_vote, is_pre_vote } => {
+                if vote_gate == VoteGate::Closed
+                    || matches!(vote_gate, VoteGate::Minimum(min_id) if last_id < min_id)
+                {
+                    return Ok(Response::Refused(Refusal::Recovering));
+                }
+                let request = VoteRequest {
+                    vote: vote.into(),
+                    last_log_id: last_id.map(Into::into),
+                    leadership_transfer_from: transferring_vote.map(Into::into),
+                };
+                let result =
+                    if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
+                let response = result.map_err(StorageError::from_raft)?;
+                let last_id = response.last_log_id.map(Into::into);
+                Response::Vote { vote: response.vote.into(), is_granted: response.vote_granted, last_id }
+            }
+            // A transfer starts an election even while elections are disabled.
+            Request::TransferLeadership { .. } if vote_gate != VoteGate::Open => {
+                Response::Refused(Refusal::Recovering)
+            }
+            Request::TransferLeadership { vote, successor_index, last_id } => {
+                let request =
+                    TransferLeaderRequest::new(vote.into(), successor_index, last_id.map(Into::into));
+                // If the transfer is rejected, an ordinary election follows.
+                _ = raft.handle_transfer_leader(request).await.map_err(StorageError::from_raft)?;
+                Response::Accepted
+            }
+            Request::Snapshot { vote, transfer_id, step } => match disk.raft_log.get_vote() {
+                // A deposed leader must not displace its successor's transfer.
+                Some(own_vote) if own_vote > vote => Response::HigherVote(own_vote),
+                _ => {
+                    let response =
+                        self.snapshots.handle_step(raft, &disk.applier, vote, transfer_id, step).await?;
+                    if let Response::Refused(Refusal::InvalidSnapshot(reason)) = &response {
+                        tracing::error!(reason, "refusing the leader's snapshot");
+                        let mut status = self.status.lock();
+                        if status.state == ReplicaState::Recovering {
+                            status.obstacle = Some(Obstacle::InvalidSnapshot(reason.clone()));
+                        }
+                    }
+                    response
+                }
+            },
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! A node's logs and files, on one disk or replicated with Raft across three.
+//!
+//! [`Storage`] hands out a [`Session`] whenever this replica may write. A caller reads its logs, rebuilds its state,
+//! writes until the session ends, drops that state, and waits for the next session. That code is the same for one
+//! replica and for three, and so are the formats of the logs and files.
+//!
+//! A write is *committed* once it is synced on the only disk, or on two of the three. Three rules fence a deposed replica:
+//!
+//! 1. A completion is delivered only after a commit, which a deposed replica cannot make. This depends on no clock.
+//! 2. What a log stores of a session is a prefix of its writes, and the next session reads all of that prefix.
+//! 3. [`Session::is_fenced`] becomes true before another replica can get a session, if the clocks run at similar rates.
+//!
+//! `journal/replication.md` has the safety arguments and the measurements.
+
+mod config;
+mod error;
+mod group;
+mod session;
+mod single;
+mod storage;
+mod streams;
+
+pub use config::{FileSpec, GroupConfig, LogSpec, REPLICA_COUNT, Retention, StartMode, StorageConfig};
+pub use error::StorageError;
+pub use group::{Obstacle, RAFT_DIRECTORY};
+pub use session::{LogWriter, MAX_WRITE_BYTES, Session, StartKind};
+pub use storage::{ReplicaState, Status, Storage};

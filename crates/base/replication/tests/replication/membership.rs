@@ -1,0 +1,133 @@
+//! The demotion and promotion of a replica, and an operator's start of one replica alone.
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use crate::{
+    cluster::{ALL, Cluster, OBSERVATION_PERIOD, list_peers, read_log},
+    replica::MAIN_LOG,
+};
+
+fn start_cluster() -> Cluster {
+    Cluster::start_with(|options| options.demotion_timeout = Duration::from_millis(1_500))
+}
+
+/// Waits until each of `voters` knows that exactly they vote, and that they are marked unless they are all three.
+fn wait_for_voters(cluster: &Cluster, voters: &[usize]) {
+    let expected = BTreeSet::from_iter(voters.iter().map(|index| *index as u8));
+    let expected_marker = if voters.len() < 3 { expected.clone() } else { BTreeSet::new() };
+    for index in voters {
+        cluster.wait_for_report(*index, |report| {
+            report.voters == expected && report.marked_voters == expected_marker
+        });
+    }
+}
+
+#[test]
+fn lose_no_acknowledgement_after_a_site_loss_and_a_restart_on_an_older_disk() {
+    let mut cluster = start_cluster();
+    let older_disks = ALL.map(|index| cluster.save_disk_in_restart(index));
+    wait_for_voters(&cluster, &ALL);
+    cluster.set_load(true);
+    let lost_index = cluster.write_records(20, 0);
+    cluster.kill_replicas(&[lost_index]);
+    let survivors = list_peers(lost_index);
+    wait_for_voters(&cluster, &survivors);
+
+    // First the leader returns with an older disk, and then the other voter with an empty one.
+    let leader = cluster.write_records(20, 0);
+    for index in [leader, 3 - leader - lost_index] {
+        cluster.kill_replicas(&[index]);
+        if index == leader {
+            cluster.restore_disk(index, &older_disks[index])
+        } else {
+            cluster.wipe_disk(index)
+        }
+        cluster.start_replicas(&[index]);
+        cluster.wait_until_recovered();
+        cluster.write_records(20, 0);
+        cluster.check_records();
+    }
+
+    cluster.start_replicas(&[lost_index]);
+    wait_for_voters(&cluster, &ALL);
+    cluster.check_disks();
+}
+
+#[test]
+fn need_both_peers_again_after_a_promotion() {
+    let mut cluster = start_cluster();
+    let demoted_index = list_peers(cluster.wait_for_leader())[0];
+    let [first, second] = list_peers(demoted_index);
+    cluster.kill_replicas(&[demoted_index]);
+    wait_for_voters(&cluster, &[first, second]);
+    let older_disk = cluster.save_disk_in_restart(first);
+    cluster.start_replicas(&[demoted_index]);
+    wait_for_voters(&cluster, &ALL);
+
+    // No further demotion follows, so the records are only on `first` and the promoted replica.
+    cluster.kill_replicas(&ALL);
+    cluster.options.iter_mut().for_each(|options| options.demotion_timeout = Duration::from_secs(3_600));
+    cluster.start_replicas(&ALL);
+    cluster.wait_until_converged();
+    wait_for_voters(&cluster, &ALL);
+    cluster.kill_replicas(&[second]);
+    cluster.write_records(20, 0);
+    cluster.kill_replicas(&[first, demoted_index]);
+    cluster.restore_disk(first, &older_disk);
+    cluster.start_replicas(&[first, second]);
+    assert_eq!(cluster.find_leader(&ALL, OBSERVATION_PERIOD), None);
+    cluster.start_replicas(&[demoted_index]);
+    cluster.check_disks();
+}
+
+#[test]
+fn start_alone_with_every_entry_of_the_raft_log() {
+    let mut cluster = start_cluster();
+    let leader = cluster.write_records(20, 0);
+    let follower = list_peers(leader)[0];
+    cluster.wait_until_converged();
+    cluster.kill_replicas(&ALL);
+    cluster.start_alone(follower);
+    cluster.write_records(20, 0);
+    cluster.check_records();
+    wait_for_voters(&cluster, &[follower]);
+
+    // Its disk may be older than what a later group has committed, so a plain restart waits for the peers.
+    cluster.kill_replicas(&[follower]);
+    cluster.start_replicas(&[follower]);
+    assert_eq!(cluster.find_leader(&ALL, OBSERVATION_PERIOD), None);
+    cluster.start_replicas(&list_peers(follower));
+    wait_for_voters(&cluster, &ALL);
+    cluster.check_disks();
+}
+
+#[test]
+fn move_the_data_of_running_peers_aside_after_a_start_alone_on_an_older_disk() {
+    let mut cluster = start_cluster();
+    let older_disk = cluster.save_disk_in_restart(0);
+    cluster.kill_replicas(&[0]);
+    wait_for_voters(&cluster, &[1, 2]);
+    cluster.write_records(20, 0);
+    let superseded_records = cluster.check_records();
+    cluster.wait_until_converged();
+    cluster.restore_disk(0, &older_disk);
+    cluster.set_connected(0, 2, false);
+    cluster.start_alone(0);
+    wait_for_voters(&cluster, &[0, 1]);
+    cluster.set_connected(0, 2, true);
+    wait_for_voters(&cluster, &ALL);
+
+    cluster.accept_loss();
+    let records = cluster.check_records();
+    assert!(
+        superseded_records.starts_with(&records)
+            && (5..=superseded_records.len() - 20).contains(&records.len())
+    );
+    for index in [1, 2] {
+        let mut paths =
+            fs::read_dir(cluster.get_directory(index)).unwrap().map(|entry| entry.unwrap().path());
+        let path = paths.find(|path| path.to_str().unwrap().contains("superseded-")).unwrap();
+        assert_eq!(read_log(&path.join(MAIN_LOG)), superseded_records);
+    }
+    cluster.check_disks();
+}
