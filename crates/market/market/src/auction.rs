@@ -1,33 +1,40 @@
-//! The auction rule, as a pure function of an order and its responses.
+//! The auction rule, as a pure function of signed messages. It reads no clock.
+//!
+//! 1. Every named dealer has a response, or is in the client's waiver.
+//! 2. The eligible quotes are ranked, and those with a shortfall are passed over. If none remains, there is no trade.
+//! 3. The best one must be funded. The quotes after it are its rivals.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Blinding, Commitment, Opening, Secret, impl_redacted_debug};
+use vireo_crypto::{Blinding, Commitment, Opening, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{
     AssetId, LineValues, Party, Side, compute_margin, compute_score, limits::MAX_QUOTES_PER_ORDER,
     list_input_assets,
 };
 
 use crate::{
-    Order, Quote, RankedLine, Request, Response, derive_cash_openings, derive_limit_openings,
-    derive_price_openings, derive_request_openings,
+    DealerMask, FundedQuote, Order, Quote, QuoteFunding, RankedLine, Request, Response, Waiver,
+    derive_cash_openings, derive_limit_openings, derive_request_openings,
     messages::QuotedPrices,
+    openings::open_prices,
     ranking::{NetCost, compute_cash, compute_padding_value, hash_tied_blindings, open_scores, pad_scores},
 };
 
-/// A closed auction: the input of the rule, and the witness behind its decision.
+/// The input of the rule, and the witness behind its decision.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Auction {
     pub order: Order,
     /// At most one for each named dealer, in ascending order of dealer.
     pub responses: Vec<Response>,
+    /// Excuses the dealers without a response.
+    pub waiver: Option<Waiver>,
 }
 
 /// Why an auction has no trade. It tells the client nothing about a dealer's holdings or prices.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Unmatched {
-    /// Every dealer has declined, or quoted outside a limit, beyond the input notes or for too short a time.
+    /// Every dealer has declined, signed a shortfall, or quoted outside a limit, beyond the input notes or for too short a time.
     NoTrade,
-    /// No quote can trade, and a named dealer did not answer before the quote timeout.
+    /// No quote can trade, and a named dealer has timed out or is waived.
     Timeout,
     /// The order names two venues, and a dealer has declined to this one only. The other may have a better quote.
     PathDeclined,
@@ -35,9 +42,20 @@ pub enum Unmatched {
 
 impl_redacted_debug!(Unmatched);
 
-/// A quote with the openings of the trade that it would make.
+/// Why the rule gives no [`Match`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NoWinner {
+    /// A dealer has neither responded nor been waived, or a cancelled auction has a response.
+    Incomplete,
+    /// The best quote without a shortfall lacks its funding.
+    Unfunded,
+    /// The only case that a venue may report as a result.
+    Unmatched(Unmatched),
+}
+
+/// The winning quote with the openings of its trade.
 pub struct Candidate<'a> {
-    pub quote: &'a Quote,
+    pub quote: &'a FundedQuote,
     /// Determines the blindings of the cash: see [`derive_cash_openings`].
     pub trade_secret: Secret,
     pub lines: Vec<LineValues<Opening>>,
@@ -53,11 +71,13 @@ pub struct Match<'a> {
 impl Match<'_> {
     /// Returns the winning quote, then its rivals best first.
     pub fn list_ranked_prices(&self) -> Vec<QuotedPrices> {
-        let winner = (self.winner.quote, compute_score(&self.winner.lines).1.blinding);
-        ([&winner].into_iter().chain(&self.rivals))
-            .map(|&(quote, blinding)| QuotedPrices {
-                dealer: quote.authorization.body.dealer,
-                prices: quote.terms.prices.clone(),
+        let FundedQuote { authorization, terms } = self.winner.quote;
+        let winner = (authorization.body.dealer, &terms.prices, compute_score(&self.winner.lines).1.blinding);
+        let rivals = self.rivals.iter().map(|&(quote, blinding)| (quote.dealer, &quote.prices, blinding));
+        ([winner].into_iter().chain(rivals))
+            .map(|(dealer, prices, blinding)| QuotedPrices {
+                dealer,
+                prices: prices.clone(),
                 score_blinding: Some(blinding),
             })
             .collect()
@@ -68,8 +88,7 @@ impl Match<'_> {
     pub fn open_scores(&self) -> (Side, Vec<Opening>) {
         let Order { request, terms } = self.order;
         let (side, mut scores) = if let ([line], []) = (&self.winner.lines[..], &terms.currency_values[..]) {
-            let rivals =
-                self.rivals.iter().map(|&(quote, blinding)| Opening::new(quote.terms.prices[0], blinding));
+            let rivals = self.rivals.iter().map(|&(quote, blinding)| Opening::new(quote.prices[0], blinding));
             (line.assets.side, [line.price].into_iter().chain(rivals).collect())
         } else {
             open_scores(&request.list_ranked_lines(), &terms.currency_values, &self.list_ranked_prices())
@@ -86,12 +105,9 @@ impl Match<'_> {
         (side, scores)
     }
 
-    /// Returns the commitments of the first scores of [`Self::open_scores`], as far as the quotes hold them.
-    pub fn list_signed_scores(&self) -> Vec<Commitment> {
-        let rivals = self.rivals.iter().map(|(quote, _)| *quote);
-        let untied_rivals = rivals.take_while(|quote| quote.terms.prices != self.winner.quote.terms.prices);
-        let quotes = [self.winner.quote].into_iter().chain(untied_rivals);
-        quotes.map_while(|quote| quote.authorization.body.prices.as_array().map(|&[price]| price)).collect()
+    /// Returns the commitment of the first score of [`Self::open_scores`], if the funded quote holds it.
+    pub fn find_signed_score(&self) -> Option<Commitment> {
+        self.winner.quote.authorization.body.prices.as_array().map(|&[price]| price)
     }
 }
 
@@ -135,46 +151,108 @@ fn compute_rank(order: &Order, prices: &[u64], cash: &[u64]) -> (NetCost, Vec<i1
     (NetCost::new(legs, &order.terms.currency_values), prices.collect())
 }
 
-/// A quote within every limit of an order, with the cash of each line.
-struct PricedQuote<'a> {
+/// A quote that the client could trade on, with the cash of each line.
+struct EligibleQuote<'a> {
     quote: &'a Quote,
+    funding: Option<&'a QuoteFunding>,
     cash: Vec<u64>,
 }
 
-impl<'a> PricedQuote<'a> {
-    fn new(order: &Order, quote: &'a Quote) -> Option<Self> {
-        let (authorization, terms, prices) = (order.get_authorization(), &order.terms, &quote.terms.prices);
-        let cash = order.request.compute_cash(prices)?;
-        let is_complete = [authorization.lines.len(), order.request.terms.lines.len(), terms.limits.len()]
-            == [prices.len(); 3];
-        let is_firm =
-            quote.authorization.body.expiry_ms >= terms.min_quote_expiry_ms.min(authorization.expiry_ms);
-        let is_within_limits =
-            (authorization.lines.iter().zip(prices).zip(&terms.limits)).all(|((line, &price), &limit)| {
-                compute_margin(line.assets.side, i128::from(price), limit.into()) >= 0
-            });
-        (is_complete && !cash.is_empty() && is_firm && is_within_limits).then_some(Self { quote, cash })
+impl<'a> EligibleQuote<'a> {
+    /// Returns `None` unless `response` is a firm quote within every limit of `order` and within its input notes.
+    fn new(order: &Order, response: &'a Response) -> Option<Self> {
+        let (authorization, terms, quote) = (order.get_authorization(), &order.terms, response.as_quote()?);
+        let cash = order.request.compute_cash(&quote.prices)?;
+        let has_every_line = [authorization.lines.len(), order.request.terms.lines.len(), terms.limits.len()]
+            == [quote.prices.len(); 3];
+        let is_within_limits = (authorization.lines.iter().zip(&quote.prices).zip(&terms.limits)).all(
+            |((line, &price), &limit)| compute_margin(line.assets.side, i128::from(price), limit.into()) >= 0,
+        );
+        let is_eligible = has_every_line
+            && !cash.is_empty()
+            && order.is_firm(quote.award_deadline_ms.min(quote.expiry_ms))
+            && is_within_limits
+            && is_funded(
+                &authorization.inputs,
+                &terms.funding,
+                &order.request.sum_legs(Party::Client, &cash),
+            );
+        is_eligible.then_some(Self { quote, funding: response.get_funding(), cash })
     }
+}
 
-    fn compute_rank(&self, order: &Order) -> (NetCost, Vec<i128>) {
-        compute_rank(order, &self.quote.terms.prices, &self.cash)
-    }
-
-    fn is_affordable(&self, order: &Order) -> bool {
-        let legs = order.request.sum_legs(Party::Client, &self.cash);
-        is_funded(&order.get_authorization().inputs, &order.terms.funding, &legs)
+impl Order {
+    /// Returns whether a response with `award_deadline_ms` lasts as long as this order requires.
+    pub fn is_firm(&self, award_deadline_ms: u64) -> bool {
+        award_deadline_ms >= self.terms.min_quote_expiry_ms.min(self.get_authorization().expiry_ms)
     }
 }
 
 impl Auction {
-    /// Returns whether every named dealer has responded, which allows closing before the timeout.
-    pub fn is_complete(&self) -> bool {
-        self.responses.len() == self.order.terms.dealers.len()
+    pub fn is_cancelled(&self) -> bool {
+        self.waiver.is_some_and(|waiver| waiver.is_cancellation())
+    }
+
+    /// Returns the named dealers that have neither responded nor been waived.
+    pub fn get_missing_dealers(&self) -> DealerMask {
+        let (terms, waived) = (&self.order.terms, self.waiver.map_or(0, |waiver| waiver.dealers));
+        let named =
+            (0..terms.dealers.len().min(MAX_QUOTES_PER_ORDER)).map(|index| 1 << index).sum::<DealerMask>();
+        let responded = self.responses.iter().map(|response| terms.get_dealer_mask(response.get_dealer()));
+        responded.fold(named & !waived, |missing, mask| missing & !mask)
+    }
+
+    /// Applies the whole rule to an auction that a [`crate::Verifier`] has accepted.
+    pub fn select_winner(&self) -> Result<Match<'_>, NoWinner> {
+        create_matches(&[CompleteAuction::new(self).ok_or(NoWinner::Incomplete)?]).remove(0)
+    }
+}
+
+/// An auction that satisfies rule 1, with its ranking.
+pub struct CompleteAuction<'a> {
+    auction: &'a Auction,
+    /// Best first. An exact tie goes to the lowest dealer key.
+    quotes: Vec<EligibleQuote<'a>>,
+    /// The number of `quotes`, from the first, that have a shortfall.
+    shortfall_count: usize,
+}
+
+impl<'a> CompleteAuction<'a> {
+    pub fn new(auction: &'a Auction) -> Option<Self> {
+        if auction.get_missing_dealers() != 0 || (auction.is_cancelled() && !auction.responses.is_empty()) {
+            return None;
+        }
+        let (order, mut complete) =
+            (&auction.order, Self { auction, quotes: Vec::new(), shortfall_count: 0 });
+        if !complete.is_path_declined() {
+            complete
+                .quotes
+                .extend(auction.responses.iter().filter_map(|response| EligibleQuote::new(order, response)));
+            complete
+                .quotes
+                .sort_by_cached_key(|eligible| compute_rank(order, &eligible.quote.prices, &eligible.cash));
+            let is_shortfall =
+                |eligible: &&EligibleQuote| matches!(eligible.funding, Some(QuoteFunding::Shortfall(_)));
+            complete.shortfall_count = complete.quotes.iter().take_while(is_shortfall).count();
+        }
+        Some(complete)
+    }
+
+    /// Returns the quote to award: the best one without a shortfall.
+    pub fn find_best_quote(&self) -> Option<&'a Quote> {
+        self.quotes.get(self.shortfall_count).map(|eligible| eligible.quote)
+    }
+
+    /// Returns the dealers that rank before [`Self::find_best_quote`], and have signed a shortfall.
+    pub fn list_shortfalls(&self) -> impl Iterator<Item = PublicKey> {
+        self.quotes[..self.shortfall_count].iter().map(|eligible| eligible.quote.dealer)
     }
 
     /// Returns what the client is told if the auction has no trade.
     pub fn get_no_match_reason(&self) -> Unmatched {
-        let is_answered = self.is_complete() && !self.responses.iter().any(Response::is_timeout);
+        let Auction { order, responses, .. } = self.auction;
+        let is_answered =
+            responses.len() == order.terms.dealers.len() && !responses.iter().any(Response::is_timeout);
         match (self.is_path_declined(), is_answered) {
             (true, _) => Unmatched::PathDeclined,
             (false, true) => Unmatched::NoTrade,
@@ -183,113 +261,75 @@ impl Auction {
     }
 
     fn is_path_declined(&self) -> bool {
-        self.order.get_authorization().venues.len() > 1
-            && self.responses.iter().any(|response| matches!(response, Response::VenueDecline { .. }))
+        self.auction.order.get_authorization().venues.len() > 1
+            && self.auction.responses.iter().any(|response| matches!(response, Response::VenueDecline { .. }))
     }
 
-    /// Returns whether there is a winner, and no quote at one of `other_prices` would rank before it.
-    pub fn has_winner_no_worse_than<'a>(&self, mut other_prices: impl Iterator<Item = &'a [u64]>) -> bool {
-        let order = &self.order;
-        self.rank_quotes().first().map(|winner| winner.compute_rank(order)).is_some_and(|winner_rank| {
-            other_prices.all(|prices| {
-                (order.request.compute_cash(prices))
-                    .is_none_or(|cash| winner_rank <= compute_rank(order, prices, &cash))
-            })
-        })
-    }
-
-    /// Returns whether [`Self::select_winner`] finds a winner, without deriving any opening.
-    pub fn has_winner(&self) -> bool {
-        !self.rank_quotes().is_empty()
-    }
-
-    /// Returns the winner and then its rivals, or nothing if there is no winner.
-    fn rank_quotes(&self) -> Vec<PricedQuote<'_>> {
-        if self.is_path_declined() {
-            return Vec::new();
+    /// Returns the winner's funding, and the winning quote followed by its rivals.
+    fn get_ranking(&self) -> Result<(&'a FundedQuote, &[EligibleQuote<'a>]), NoWinner> {
+        let quotes = &self.quotes[self.shortfall_count..];
+        match quotes.first().map(|winner| winner.funding) {
+            None => Err(NoWinner::Unmatched(self.get_no_match_reason())),
+            Some(Some(QuoteFunding::Funded(funded))) => Ok((funded, quotes)),
+            Some(_) => Err(NoWinner::Unfunded),
         }
-        let (order, quotes) = (&self.order, self.responses.iter().filter_map(Response::as_quote));
-        let mut quotes: Vec<_> = quotes.filter_map(|quote| PricedQuote::new(order, quote)).collect();
-        quotes.retain(|quote| quote.is_affordable(order));
-        quotes.sort_by_cached_key(|quote| quote.compute_rank(order));
-        quotes
-    }
-
-    /// Applies the auction rule to an auction that a [`crate::Verifier`] has accepted.
-    ///
-    /// Of the quotes that are within every limit and the client's input notes, and last until `min_quote_expiry_ms`,
-    /// the best one wins, unless the result is [`Unmatched::PathDeclined`]. An exact tie goes to the lowest dealer key.
-    /// A quote that does not win an auction wins none that has the same responses and more.
-    pub fn select_winner(&self) -> Result<Match<'_>, Unmatched> {
-        select_winners(&[self]).remove(0)
     }
 }
 
 /// Returns those of the ranked `quotes` whose cash needs an opening: the winner, and every quote of a package.
-fn select_cash_quotes<'a, 'b>(quotes: &'b [PricedQuote<'a>]) -> &'b [PricedQuote<'a>] {
+fn select_cash_quotes<'a, 'b>(quotes: &'b [EligibleQuote<'a>]) -> &'b [EligibleQuote<'a>] {
     if quotes[0].cash.len() == 1 { &quotes[..1] } else { quotes }
 }
 
-/// Computes [`Auction::select_winner`] of each of `auctions`, deriving each kind of opening together.
-pub fn select_winners<'a>(auctions: &[&'a Auction]) -> Vec<Result<Match<'a>, Unmatched>> {
-    let rankings: Vec<_> = auctions.iter().map(|&auction| (auction, auction.rank_quotes())).collect();
+/// Applies rules 2 and 3 to each of `auctions`, deriving each kind of opening together.
+pub fn create_matches<'a>(auctions: &[CompleteAuction<'a>]) -> Vec<Result<Match<'a>, NoWinner>> {
     let matches = || {
-        let matched = rankings.iter().filter(|(_, quotes)| !quotes.is_empty());
-        matched.map(|(auction, quotes)| (&auction.order, quotes))
+        (auctions.iter())
+            .filter_map(|complete| Some((&complete.auction.order, complete.get_ranking().ok()?.1)))
     };
     let cash_quotes: Vec<_> = matches()
-        .flat_map(|(order, quotes)| select_cash_quotes(quotes).iter().map(move |priced| (order, priced)))
+        .flat_map(|(order, quotes)| select_cash_quotes(quotes).iter().map(move |eligible| (order, eligible)))
         .collect();
     let trade_secrets = Secret::derive_secrets(
         "vireo/trade-secret",
-        cash_quotes
-            .iter()
-            .map(|(order, priced)| (&order.terms.client_secret, &priced.quote.terms.dealer_secret)),
+        (cash_quotes.iter())
+            .map(|(order, eligible)| (&order.terms.client_secret, &eligible.quote.dealer_secret)),
     );
-    let cash_lines = cash_quotes.iter().zip(&trade_secrets).flat_map(|((_, priced), secret)| {
-        priced.cash.iter().enumerate().map(move |(index, &cash)| (secret, index, cash.into()))
+    let cash_lines = cash_quotes.iter().zip(&trade_secrets).flat_map(|((_, eligible), secret)| {
+        eligible.cash.iter().enumerate().map(move |(index, &cash)| (secret, index, cash.into()))
     });
     let cash = derive_cash_openings(cash_lines);
     let requests = derive_request_openings(matches().map(|(order, _)| &order.request.terms));
     let limits = derive_limit_openings(matches().map(|(order, _)| &order.terms));
-    let prices =
-        derive_price_openings(matches().flat_map(|(_, quotes)| quotes).map(|priced| &priced.quote.terms));
+    let quotes = matches().flat_map(|(_, quotes)| quotes).map(|eligible| eligible.quote);
+    let prices = open_prices(quotes.map(|quote| (&quote.dealer_secret, &quote.prices)));
 
     let (mut cash, mut prices) = (cash.into_iter(), prices.into_iter());
-    let (mut trade_secrets, mut line_range) = (trade_secrets.iter(), 0..0);
-    let create_match = |(auction, quotes): &(&'a Auction, Vec<PricedQuote<'a>>)| {
-        let (winner, rivals) = quotes.split_first()?;
-        let signed_lines = &auction.order.get_authorization().lines;
+    let (mut trade_secrets, mut line_range) = (trade_secrets.into_iter(), 0..0);
+    let create_match = |complete: &CompleteAuction<'a>| {
+        let ((funded, quotes), order) = (complete.get_ranking()?, &complete.auction.order);
+        let signed_lines = &order.get_authorization().lines;
         line_range = line_range.end..line_range.end + signed_lines.len();
-        let mut create_candidate = |priced: &PricedQuote<'a>, prices: &mut std::vec::IntoIter<Opening>| {
+        let mut open_lines = |prices: &mut std::vec::IntoIter<Opening>| {
             let lines = line_range.clone().zip(signed_lines.iter()).zip(prices.zip(&mut cash));
             let lines = lines.map(|((index, line), (price, cash))| {
                 let (quantity, accrued) = requests[index];
                 LineValues { assets: line.assets, quantity, accrued, limit: limits[index], price, cash }
             });
-            Some(Candidate {
-                quote: priced.quote,
-                lines: lines.collect(),
-                trade_secret: trade_secrets.next()?.clone(),
-            })
+            (Vec::from_iter(lines), trade_secrets.next().expect("each quote with cash has a secret"))
         };
-        let winner = create_candidate(winner, &mut prices)?;
-        let open_rival = |rival: &PricedQuote<'a>| {
+        let (lines, trade_secret) = open_lines(&mut prices);
+        let open_rival = |rival: &EligibleQuote<'a>| {
             let score = match signed_lines.len() {
-                1 => prices.next()?,
-                _ => compute_score(&create_candidate(rival, &mut prices)?.lines).1,
+                1 => prices.next().expect("each ranked quote has a price"),
+                _ => compute_score(&open_lines(&mut prices).0).1,
             };
-            Some((rival.quote, score.blinding))
+            (rival.quote, score.blinding)
         };
-        Some(Match {
-            order: &auction.order,
-            winner,
-            rivals: rivals.iter().map(open_rival).collect::<Option<_>>()?,
-        })
+        let rivals = quotes[1..].iter().map(open_rival).collect();
+        Ok(Match { order, winner: Candidate { quote: funded, trade_secret, lines }, rivals })
     };
-    (rankings.iter().map(create_match).zip(auctions))
-        .map(|(matched, auction)| matched.ok_or_else(|| auction.get_no_match_reason()))
-        .collect()
+    auctions.iter().map(create_match).collect()
 }
 
 /// Returns whether `funding`, the totals of `inputs`, covers `required_amounts`.

@@ -26,7 +26,9 @@ mod roll_schedule;
 mod schedule;
 mod security_id;
 mod terms_amount;
+pub mod timing;
 mod verifier;
+mod waiver;
 
 pub use accrued::{BondInstrument, CouponFrequency, CouponRate, MAX_EX_DIVIDEND_DAYS};
 pub use auction::*;
@@ -60,3 +62,4 @@ pub use text_encoding::ParseError;
 pub use verifier::*;
 use vireo_identity::text_encoding;
 pub use vireo_identity::{InstrumentId, MAX_IDENTIFIER_BYTES, MemberId, is_scientific_notation};
+pub use waiver::*;

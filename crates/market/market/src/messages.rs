@@ -1,7 +1,7 @@
 //! Messages between gateways and venues, and from a decision committee to its instruction quorum.
 //!
 //! An order attempt is named by the digest of its authorization. Everything that a venue reports is provisional:
-//! only the ledger makes an outcome final.
+//! only the ledger makes an outcome final. T is the quote timeout, and the other times are in [`crate::timing`].
 
 use std::sync::Arc;
 
@@ -13,28 +13,12 @@ use vireo_protocol::{
     wire::{Channel, Message},
 };
 
-use crate::{CurrencyValue, Order, PriceMessage, Request, Response, Unmatched};
+use crate::{
+    CurrencyValue, DealerMask, Equivocation, Order, PriceMessage, Quote, QuoteFunding, Request, Response,
+    Unmatched, Waiver,
+};
 
-/// How far beyond the quote timeout an order may expire. It bounds how long a venue keeps the order's witness.
-pub const MAX_ORDER_LIFETIME_MS: u64 = 120_000;
-/// How far beyond the quote timeout a client's gateway requires a quote to last.
-pub const REQUIRED_QUOTE_MARGIN_MS: u64 = 500;
-/// The share of the quote timeout, from the arrival of its request, for which a quote may wait for notes of its own.
-pub const MAX_NOTE_WAIT_PERCENT: u64 = 40;
-/// The share of the quote timeout after which a complete auction without a winner closes. A decline is faster than a
-/// quote that waits for notes, so an earlier no-match result would show the client whether a dealer holds enough.
-pub const NO_MATCH_DELAY_PERCENT: u64 = MAX_NOTE_WAIT_PERCENT + 20;
-/// The time that a venue has to batch, verify and deliver a no-match result once the auction has closed.
-pub const NO_MATCH_MARGIN_MS: u64 = 200;
-/// The longest time beyond the quote timeout for which a venue waits for the response of a dealer's gateway.
-pub const MAX_EXTENSION_MS: u64 = 3_000;
-/// Any extension but the first leaves this much of the order's lifetime for settlement.
-pub const SETTLEMENT_RESERVE_MS: u64 = 3_000;
-/// The time between two [`Heartbeat`]s.
-pub const HEARTBEAT_INTERVAL_MS: u64 = 1_000;
-/// How long a [`ToVenue::Revoking`] delays a match.
-pub const REVOCATION_WAIT_MS: u64 = 1_000;
-/// Bounds the orders, requests or responses of one message.
+/// Bounds the orders, waivers, requests, responses, awards or fundings of one message.
 pub const MAX_ITEMS_PER_MESSAGE: usize = 128;
 /// Bounds the orders of a [`ToVenue::Poll`]. One is enough to expose a leader that withholds outcomes.
 pub const MAX_OVERDUE_ORDERS: usize = 4;
@@ -55,10 +39,18 @@ pub enum ToVenue {
     /// Asks the gateway's leader to coordinate `orders`. An empty round only checks that the leader is alive.
     Orders { round: u64, orders: Vec<Arc<Order>> },
     /// To all seven members. Each repeats the outcomes that it knows of `overdue_orders`, which lack an outcome or a trade
-    /// on the ledger. The member with `backup_index` coordinates the others.
-    Poll { round: u64, backup_index: u8, overdue_orders: Vec<Arc<Order>> },
-    /// By order digest, from the dealers' gateway or relayed by another member.
+    /// on the ledger. A member whose bit is set in `backup_mask` coordinates the others: it gives their dealers a full T
+    /// of its own, and then reports like a leader. One that already coordinates an order only takes its waiver.
+    Poll { round: u64, backup_mask: u8, overdue_orders: Vec<(Arc<Order>, Option<Waiver>)> },
+    /// To each member that coordinates these attempts. A waiver of an attempt that it does not coordinate is dropped.
+    ///
+    /// A waiver takes effect at once, except on a dealer whose award is under `AWARD_TIMEOUT_MS` old, and on a quote that
+    /// is already funded. A cancellation gives a no-trade result as soon as no such award or funding stands.
+    Waivers(Vec<Waiver>),
+    /// By order digest, from the dealers' gateway. A coordinator keeps the first response of each dealer.
     Responses(Vec<(Digest, Response)>),
+    /// As (order digest, dealer, funding), to each member that has sent the [`Award`].
+    Fundings(Vec<(Digest, PublicKey, QuoteFunding)>),
     /// Asks for the certified decisions behind at most [`MAX_FETCHED_DECISIONS`] claims, as (nullifier, trade
     /// digest). A member that signed one answers with [`ToMember::Matched`] if the gateway hosts a party to it.
     FetchDecisions { claims: Vec<(Nullifier, Digest)> },
@@ -66,46 +58,18 @@ pub enum ToVenue {
     Certificate(DecisionCertificate),
     /// For the node to relay to the gateway of the message's recipient.
     Price(Signed<PriceMessage>),
-    /// The client's gateway is about to spend the notes of this order. If its auction is open, the coordinator checks
-    /// them again after [`REVOCATION_WAIT_MS`], and makes no match before that.
-    Revoking { order_digest: Digest },
-    /// To all seven members, from the client's gateway, before the attempt itself.
-    Repeating { order_digest: Digest, cause: RepeatCause },
-    /// By order digest, the timeouts of a dealer's gateway that cannot show these requests after a disk loss.
-    ///
-    /// A member uses one only under [`RepeatCause::ImminentDeadline`], so that any other auction is repeated.
-    Withheld(Vec<(Digest, Response)>),
 }
 
 /// From a gateway that hosts a dealer, to every decision node. No queue of requests delays it, so it tells a gateway
 /// that is late from one that is dead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
-    /// The hosted dealers whose programs have yet to reconnect after a restart. No auction is repeated for them.
+    /// The hosted dealers whose programs have yet to reconnect after a restart. This heartbeat does not count for them.
     pub absent_dealers: Vec<PublicKey>,
 }
 
 impl Message for Heartbeat {
     const CHANNEL: Channel = Channel::Heartbeat;
-}
-
-/// Why an attempt may close without a response on other terms than usual. By default it closes only without a gateway
-/// that is dead, or has used up its budget of waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum RepeatCause {
-    /// The winning quote of the attempt `earlier_digest` has expired, so this one is too short for an extension. It is
-    /// refused as busy unless its winner is no worse than that attempt's quote of each dealer without a response.
-    ExpiredQuote { earlier_digest: Digest },
-    /// Several have waited for responses without an outcome. This one closes after the longest wait, however many
-    /// gateways have a backlog.
-    LateGateways,
-    /// The order lacks the time to be repeated. This one closes after the longest wait, unless two gateways have a backlog.
-    NearDeadline,
-    /// The winning quote of `dealer` has expired, so this one is too short for an extension. It is refused as busy if it
-    /// lacks the response of another dealer.
-    RecentExpiry { dealer: PublicKey },
-    /// Like [`Self::NearDeadline`], with so little time that the auction does not wait for a [`ToVenue::Withheld`] request.
-    ImminentDeadline,
 }
 
 impl Message for ToVenue {
@@ -165,34 +129,77 @@ pub enum OrderRefusal {
     Invalid {
         reason: String,
     },
-    /// The winning quote of `dealer` has expired before the order, so only another attempt can still trade.
+    /// The winning quote of `dealer` has expired before the order, so only another attempt can still trade. Either its
+    /// trade has missed the ledger, or its award has had `AWARD_TIMEOUT_MS` and its deadline has passed without a funding.
     QuoteExpired {
         dealer: PublicKey,
     },
-    /// Precedes a timeout if the gateway of a dealer without a response has recently disconnected.
-    DealerDisconnected,
-    /// Answers a [`ToVenue::Revoking`] if the auction has closed, so that a match may be on its way to the ledger.
-    Closed,
+    /// The auction has had no result by T + `MAX_WAIT_MS` + `WAIVER_MARGIN_MS`, or by `MIN_SETTLEMENT_MS` before the
+    /// attempt's expiry or date bound. The latest [`OverdueReport`], if any, names the dealers that it has waited for.
+    Incomplete,
+    /// The auction is complete, it has no winner or its best quote is too old to award, and the quotes or declines of
+    /// `dealers` are that old. `dealers` lists all such responses, so it depends on no price or holding.
+    ResponseExpired {
+        dealers: DealerMask,
+    },
+}
+
+/// Tells a dealer's gateway that its quote is the best of a complete auction whose client has the notes to pay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Award {
+    pub order_digest: Digest,
+    pub dealer: PublicKey,
+    /// Present if the award is sent again, after a reconnection or with an [`OverdueReport`]. It lets a gateway that has
+    /// lost its log verify its own signature and fund the quote. The request is as in [`ToMember::Requests`].
+    pub resent: Option<Box<(Arc<Request>, Quote)>>,
+}
+
+/// The dealers that a coordinator waits for in one auction. It is one member's word, and replaces its earlier report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OverdueReport {
+    pub order_digest: Digest,
+    /// Not waived, and without a valid response at T + `REPORT_DELAY_MS` after this member has asked them. With
+    /// `is_awarded`, the one dealer that has not answered its award by that time, nor within `AWARD_TIMEOUT_MS`.
+    pub dealers: DealerMask,
+    pub is_awarded: bool,
+}
+
+/// A dealer that no heartbeat has shown as present for T + `MAX_WAIT_MS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SilentDealer {
+    pub dealer: PublicKey,
+    /// The time since the last such heartbeat, or since the sender's start.
+    pub duration_ms: u64,
 }
 
 /// From a decision node to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMember {
     /// Answers a [`ToVenue::Orders`] or [`ToVenue::Poll`]. The member takes `credit` orders after those of `round`.
-    Acknowledgement { round: u64, credit: u16 },
-    /// To the client: this node will not run the auction.
+    ///
+    /// `silent_dealers` is present exactly in answer to a poll, and replaces the sender's earlier list.
+    Acknowledgement { round: u64, credit: u16, silent_dealers: Option<Vec<SilentDealer>> },
+    /// To the client: this node does not run the auction any further. Another member still can, so the attempt stays live.
     Refused { order_digest: Digest, refusal: OrderRefusal },
     /// As (dealer, request). A dealer sends the same response to every node that asks. A salted order's inputs and tag are withheld.
     Requests(Vec<(PublicKey, Arc<Request>)>),
+    /// To dealers, which answer each with [`ToVenue::Fundings`]. Several members may award one quote.
+    Awards(Vec<Award>),
+    /// To clients, from a coordinator, and again after each `REPORT_INTERVAL_MS` while it waits.
+    Overdue(Vec<OverdueReport>),
+    /// To a gateway to which the sender has reported these dealers as overdue. Each has since answered another request
+    /// or award of that gateway's clients in time, so the reports no longer count for other attempts than their own.
+    Timely { dealers: Vec<PublicKey> },
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
-    /// To clients, by order digest, from each member that has checked the auction. Five equal no-match results are the outcome.
+    /// To clients, by order digest, from each signer of an auction without a trade. It has synced the result, has signed
+    /// no trade of the attempt, and will sign none. After five results, equal or not, the venue cannot certify a trade.
     Unmatched(Vec<(Digest, Unmatched)>),
-    /// To dealers, as (order digest, dealer), from each signer of an auction: it has signed no decision in which the
-    /// quote wins, and will sign none. After five such reports the venue cannot certify the quote.
-    Lost { quotes: Vec<(Digest, PublicKey)> },
-    /// To dealers, as (order digest, dealer), from each signer of an auction that closed without their responses.
-    Late { quotes: Vec<(Digest, PublicKey)> },
+    /// To clients, as (order digest, dealer), from each signer of an auction: the dealer had the best quote and has signed
+    /// a shortfall. It may be repeated, and may arrive after the auction's result.
+    Shortfalls(Vec<(Digest, PublicKey)>),
+    /// To the client, from a member that has seen two responses of one dealer. The recipient must verify it.
+    Equivocation(Box<Equivocation>),
     /// The claims of a [`ToVenue::FetchDecisions`] for whose trades the sender has signed no decision.
     Unsigned { claims: Vec<Nullifier> },
     /// To winning dealers, from each signer of an auction, if the market shows cover prices.

@@ -64,8 +64,12 @@ pub fn derive_limit_openings<'a>(terms: impl IntoIterator<Item = &'a AuctionTerm
 
 /// Returns the opening of the price of each line of each of `terms`.
 pub fn derive_price_openings<'a>(terms: impl IntoIterator<Item = &'a QuoteTerms>) -> Vec<Opening> {
-    let inputs = terms.into_iter().map(|terms| (&terms.dealer_secret, &terms.prices));
-    derive_line_openings("vireo/price-blinding", inputs)
+    open_prices(terms.into_iter().map(|terms| (&terms.dealer_secret, &terms.prices)))
+}
+
+/// Each of `quotes` is a dealer's secret with the price of each line.
+pub(crate) fn open_prices<'a>(quotes: impl Iterator<Item = (&'a Secret, &'a Vec<u64>)>) -> Vec<Opening> {
+    derive_line_openings("vireo/price-blinding", quotes)
 }
 
 /// Each of `lines` is a trade secret, a line index and the line's cash.

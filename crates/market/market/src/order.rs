@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Opening, PublicKey, Secret, impl_redacted_debug};
 use vireo_protocol::{OrderAuthorization, Signed};
 
-use crate::{Date, InstrumentId, derive_limit_openings, derive_request_openings};
+use crate::{Date, DealerMask, InstrumentId, derive_limit_openings, derive_request_openings};
 
 pub const MAX_REFERENCE_BYTES: usize = 128;
 
@@ -69,8 +69,8 @@ pub struct AuctionTerms {
     pub dealers: Vec<PublicKey>,
     /// The committed limit of each line.
     pub limits: Vec<u64>,
-    /// A quote that expires before this ledger time, and before the order, cannot win. Its trade might reach the ledger
-    /// too late, which would let the dealer win without having to trade.
+    /// A quote whose award deadline is before this ledger time, and before the order's expiry, cannot win. Its trade might
+    /// reach the ledger too late, which would let the dealer win without having to trade.
     pub min_quote_expiry_ms: u64,
     /// The currency of each line of a package, with the value at which it is ranked. Empty for a single line.
     pub currency_values: Vec<crate::CurrencyValue>,
@@ -93,6 +93,17 @@ impl AuctionTerms {
             "vireo/auction-terms",
             terms.into_iter().map(|terms| (&terms.client_secret, terms)),
         )
+    }
+
+    /// Returns the bit of `dealer`, or 0 if the order does not name it.
+    pub fn get_dealer_mask(&self, dealer: &PublicKey) -> DealerMask {
+        self.dealers.binary_search(dealer).map_or(0, |index| 1 << index)
+    }
+
+    /// Returns the named dealers whose bits are set in `mask`.
+    pub fn list_dealers(&self, mask: DealerMask) -> impl Iterator<Item = &PublicKey> {
+        let dealers = self.dealers.iter().zip(0..DealerMask::BITS);
+        dealers.filter(move |(_, index)| mask >> index & 1 == 1).map(|(dealer, _)| dealer)
     }
 
     /// Returns the salt of [`crate::pad_scores`].

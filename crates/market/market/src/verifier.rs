@@ -8,9 +8,9 @@ use vireo_protocol::{
 };
 
 use crate::{
-    Auction, AuctionTerms, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, QuoteTerms, Request,
-    RequestTerms, Response, auction::is_funded, compute_decline_digest, compute_timeout_digest,
-    compute_venue_decline_digest, derive_limit_openings, derive_price_openings, derive_request_openings,
+    Auction, AuctionTerms, FundedQuote, MAX_REFERENCE_BYTES, Market, MemberRole, Order, Quote, QuoteFunding,
+    QuoteTerms, Request, RequestTerms, Response, Waiver, auction::is_funded, compute_shortfall_digest,
+    derive_limit_openings, derive_price_openings, derive_request_openings, quote::compute_signed_digests,
 };
 
 /// No variant holds a plaintext value, so that any process may log it.
@@ -44,6 +44,10 @@ pub enum VerificationError {
     InvalidPrice,
     #[error("the funding totals are malformed, or do not cover the dealer's legs")]
     InvalidFunding,
+    #[error("the funded quote differs from its quote in dealer, prices, dealer_secret or expiry_ms")]
+    FundingMismatch,
+    #[error("a dealer has neither responded nor been waived, or the best quote lacks its funding")]
+    IncompleteAuction,
     #[error("a signature is invalid")]
     InvalidSignature,
     #[error("an opening does not match its commitment")]
@@ -58,7 +62,8 @@ pub struct Verifier<'a> {
     requests: Vec<(&'a Request, Digest)>,
     orders: Vec<&'a Order>,
     /// Each with its order's digest.
-    quotes: Vec<(&'a Quote, Digest)>,
+    quotes: Vec<(&'a FundedQuote, Digest)>,
+    responses: Vec<(&'a Response, Digest, VenueId)>,
     signatures: SignatureBatch,
     openings: OpeningBatch,
 }
@@ -92,7 +97,9 @@ fn check_auction_digests(orders: &[&Order]) -> Result<(), VerificationError> {
     check_digests(digests, orders.iter().map(|order| order.request.terms.auction_digest))
 }
 
-fn check_quote_digests<'a>(quotes: impl Iterator<Item = &'a Quote> + Clone) -> Result<(), VerificationError> {
+fn check_quote_digests<'a>(
+    quotes: impl Iterator<Item = &'a FundedQuote> + Clone,
+) -> Result<(), VerificationError> {
     let digests = QuoteTerms::compute_digests(quotes.clone().map(|quote| &quote.terms));
     check_digests(digests, quotes.map(|quote| quote.authorization.body.terms_digest))
 }
@@ -156,20 +163,34 @@ fn check_order_fields(market: &Market, order: &Order, venue: VenueId) -> Result<
     check_funding(&authorization.inputs, &terms.funding)
 }
 
-/// Checks everything about a response to `order` but its signature and openings.
-pub fn check_response(order: &Order, response: &Response) -> Result<(), VerificationError> {
-    check_response_fields(order, response)?;
-    check_quote_digests(response.as_quote().into_iter())
+/// Checks everything about a response to `order` but its signature and its funding.
+pub fn check_response(market: &Market, order: &Order, response: &Response) -> Result<(), VerificationError> {
+    ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
+    let Some(Quote { dealer, prices, .. }) = response.as_quote() else { return Ok(()) };
+    let is_suspended = market.get_member_by_account(dealer).is_some_and(|dealer| dealer.is_suspended);
+    ensure(!is_suspended, VerificationError::Suspended)?;
+    let lines = &order.request.terms.lines;
+    check_count("plaintext prices", prices.len(), lines.len(), lines.len())?;
+    let is_exact = (lines.iter().zip(prices))
+        .all(|(line, &price)| price != 0 && line.compute_signed_price(price) == Some(price));
+    ensure(is_exact && order.request.compute_cash(prices).is_some(), VerificationError::InvalidPrice)
 }
 
-fn check_response_fields(order: &Order, response: &Response) -> Result<(), VerificationError> {
-    ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
-    let Response::Quote(quote) = response else { return Ok(()) };
-    let (authorization, terms, request) = (&quote.authorization.body, &quote.terms, &order.request);
+/// Checks everything about the funding of `quote` but its terms digest, signature and openings.
+pub fn check_funded_quote(
+    order: &Order,
+    quote: &Quote,
+    funded: &FundedQuote,
+) -> Result<(), VerificationError> {
+    let (authorization, terms, request) = (&funded.authorization.body, &funded.terms, &order.request);
     authorization.check_shape(order.get_authorization())?;
+    let is_same_quote = authorization.dealer == quote.dealer
+        && terms.prices == quote.prices
+        && terms.dealer_secret == quote.dealer_secret
+        && authorization.expiry_ms == quote.get_funding_expiry_ms(order.get_authorization());
+    ensure(is_same_quote, VerificationError::FundingMismatch)?;
     let line_count = authorization.prices.len();
     check_count("plaintext prices", terms.prices.len(), line_count, line_count)?;
-    ensure(!terms.prices.contains(&0), VerificationError::InvalidPrice)?;
     let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
     let required_amounts = request.sum_legs(Party::Dealer, &cash);
     ensure(
@@ -200,6 +221,7 @@ impl<'a> Verifier<'a> {
             requests: Vec::new(),
             orders: Vec::new(),
             quotes: Vec::new(),
+            responses: Vec::new(),
             signatures: SignatureBatch::new(),
             openings: OpeningBatch::new(),
         }
@@ -239,7 +261,7 @@ impl<'a> Verifier<'a> {
         index.map_or(Ok(()), |index| Err(VerificationError::InvalidAmounts(index)))
     }
 
-    /// Adds a response to `order`, which must itself be verified.
+    /// Adds a response to `order`, without its funding. The order must itself be verified.
     pub fn add_response(
         &mut self,
         order: &Order,
@@ -247,56 +269,48 @@ impl<'a> Verifier<'a> {
         response: &'a Response,
         venue: VenueId,
     ) -> Result<(), VerificationError> {
-        self.add_signed_prices(order, order_digest, response, venue)?;
-        response.as_quote().into_iter().for_each(|quote| self.add_quote_funding(quote));
+        check_response(self.market, order, response)?;
+        self.responses.push((response, *order_digest, venue));
         Ok(())
     }
 
-    /// Adds all that ranking a response to `order` relies on, which is everything but the opening of its funding.
-    pub fn add_signed_prices(
+    /// Adds the funding of `response`, if it has one.
+    pub fn add_quote_funding(
         &mut self,
         order: &Order,
         order_digest: &Digest,
         response: &'a Response,
-        venue: VenueId,
     ) -> Result<(), VerificationError> {
-        check_response_fields(order, response)?;
         match response {
-            Response::Quote(quote @ Quote { authorization: Signed { body, .. }, terms }) => {
-                let dealer = self.market.get_member_by_account(&body.dealer);
-                ensure(!dealer.is_some_and(|dealer| dealer.is_suspended), VerificationError::Suspended)?;
-                let mut prices = order.request.terms.lines.iter().zip(&terms.prices);
-                let is_exact = prices.all(|(line, &price)| line.compute_signed_price(price) == Some(price));
-                ensure(is_exact, VerificationError::InvalidPrice)?;
-                self.quotes.push((quote, *order_digest));
+            Response::Quote(quote, Some(QuoteFunding::Funded(funded))) => {
+                check_funded_quote(order, quote, funded)?;
+                self.add_funding(&funded.authorization.body.inputs, &funded.terms.funding);
+                self.quotes.push((funded, *order_digest));
             }
-            Response::Timeout { dealer, signature } => {
-                self.signatures.add(dealer, &compute_timeout_digest(order_digest), signature);
+            Response::Quote(quote, Some(QuoteFunding::Shortfall(signature))) => {
+                self.signatures.add(&quote.dealer, &compute_shortfall_digest(order_digest), signature);
             }
-            Response::Decline { dealer, signature } => {
-                self.signatures.add(dealer, &compute_decline_digest(order_digest), signature);
-            }
-            Response::VenueDecline { dealer, signature } => {
-                self.signatures.add(dealer, &compute_venue_decline_digest(order_digest, venue), signature);
-            }
+            _ => {}
         }
         Ok(())
     }
 
-    /// Adds the opening of the funding of a quote, whose other parts [`Self::add_signed_prices`] covers.
-    pub fn add_quote_funding(&mut self, quote: &Quote) {
-        self.add_funding(&quote.authorization.body.inputs, &quote.terms.funding);
+    pub fn add_waiver(&mut self, order: &Order, order_digest: &Digest, waiver: &Waiver) {
+        let digest = Waiver::compute_digest(order_digest, waiver.dealers);
+        self.signatures.add(&order.get_authorization().client, &digest, &waiver.signature);
     }
 
-    /// Adds an order with all its responses, and returns the order's digest.
+    /// Adds an order with all its responses, fundings and its waiver, and returns the order's digest.
     pub fn add_auction(&mut self, auction: &'a Auction, venue: VenueId) -> Result<Digest, VerificationError> {
         auction.check_response_order()?;
-        let order_digest =
-            auction.order.get_authorization().compute_digest(self.configuration.get_network_id());
-        self.add_order(&auction.order, &order_digest, venue)?;
+        let order = &auction.order;
+        let order_digest = order.get_authorization().compute_digest(self.configuration.get_network_id());
+        self.add_order(order, &order_digest, venue)?;
         for response in &auction.responses {
-            self.add_response(&auction.order, &order_digest, response, venue)?;
+            self.add_response(order, &order_digest, response, venue)?;
+            self.add_quote_funding(order, &order_digest, response)?;
         }
+        auction.waiver.iter().for_each(|waiver| self.add_waiver(order, &order_digest, waiver));
         Ok(order_digest)
     }
 
@@ -313,6 +327,9 @@ impl<'a> Verifier<'a> {
     fn add_signatures(&mut self) {
         for (Request { authorization: Signed { body, signature }, .. }, order_digest) in &self.requests {
             self.signatures.add(&body.client, order_digest, signature);
+        }
+        for ((response, ..), digest) in self.responses.iter().zip(compute_signed_digests(&self.responses)) {
+            self.signatures.add(response.get_dealer(), &digest, response.get_signature());
         }
         let quotes =
             self.quotes.iter().map(|(quote, order_digest)| (order_digest, &quote.authorization.body));

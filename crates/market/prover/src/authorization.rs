@@ -1,12 +1,8 @@
-//! The funding of orders and quotes, and the signed responses that dealers send to a venue.
+//! The funding of orders and quotes.
 
-use rand::{CryptoRng, RngExt};
-use vireo_crypto::{Digest, Opening, Secret, commit_all, sign_all};
-use vireo_market::{
-    Quote, QuoteTerms, Response, compute_decline_digest, compute_timeout_digest,
-    compute_venue_decline_digest, derive_price_openings,
-};
-use vireo_protocol::{InputNote, QuoteAuthorization, Signed, VenueId, compute_quote_digests};
+use vireo_crypto::{Digest, Opening, commit_all, sign_all};
+use vireo_market::{FundedQuote, Quote, QuoteTerms, derive_price_openings};
+use vireo_protocol::{InputNote, QuoteAuthorization, Signed, compute_quote_digests};
 
 use crate::AccountKeys;
 
@@ -52,71 +48,42 @@ impl Funding {
     }
 }
 
-pub fn create_quote(
-    keys: &AccountKeys,
-    order_digest: &Digest,
-    prices: Vec<u64>,
-    funding: Funding,
-    expiry_ms: u64,
-    rng: &mut impl CryptoRng,
-) -> Quote {
-    let draft =
-        QuoteDraft { order_digest: *order_digest, prices, funding, expiry_ms, memo_salt: rng.random() };
-    create_quotes(vec![(keys, draft)], rng).remove(0)
-}
-
-/// A dealer's answer to one attempt at an order, before it is committed and signed.
-pub struct QuoteDraft {
+/// A dealer's answer to an award, before it is committed and signed.
+pub struct FundingDraft<'a> {
+    pub keys: &'a AccountKeys,
     pub order_digest: Digest,
-    pub prices: Vec<u64>,
+    pub quote: &'a Quote,
     pub funding: Funding,
+    /// Must be [`Quote::get_funding_expiry_ms`].
     pub expiry_ms: u64,
     /// Precedes the dealer's memo in the trade.
     pub memo_salt: [u8; 16],
 }
 
-/// Commits to `drafts` and signs them together, each with the keys beside it.
-pub fn create_quotes(mut drafts: Vec<(&AccountKeys, QuoteDraft)>, rng: &mut impl CryptoRng) -> Vec<Quote> {
+/// Commits to `drafts` and signs them together. Equal drafts give equal results.
+pub fn create_funded_quotes(mut drafts: Vec<FundingDraft>) -> Vec<FundedQuote> {
     let terms: Vec<_> = (drafts.iter_mut())
-        .map(|(keys, draft)| QuoteTerms {
-            prices: std::mem::take(&mut draft.prices),
+        .map(|draft| QuoteTerms {
+            prices: draft.quote.prices.clone(),
             funding: std::mem::take(&mut draft.funding.totals),
-            dealer_secret: Secret::generate(rng),
-            memo_key: keys.viewing_key.derive_memo_key(draft.memo_salt),
+            dealer_secret: draft.quote.dealer_secret.clone(),
+            memo_key: draft.keys.viewing_key.derive_memo_key(draft.memo_salt),
         })
         .collect();
     let mut commitments = commit_all(&derive_price_openings(&terms)).into_iter();
     let bodies: Vec<_> = (drafts.iter_mut().zip(&terms).zip(QuoteTerms::compute_digests(&terms)))
-        .map(|(((keys, draft), terms), terms_digest)| QuoteAuthorization {
-            dealer: keys.get_account(),
+        .map(|((draft, terms), terms_digest)| QuoteAuthorization {
+            dealer: draft.keys.get_account(),
             prices: commitments.by_ref().take(terms.prices.len()).collect(),
             inputs: std::mem::take(&mut draft.funding.inputs),
             expiry_ms: draft.expiry_ms,
             terms_digest,
         })
         .collect();
-    let digests = compute_quote_digests(drafts.iter().map(|(_, draft)| &draft.order_digest).zip(&bodies));
-    let signatures = sign_all(&Vec::from_iter(drafts.iter().map(|(keys, _)| &keys.signing_key).zip(digests)));
+    let digests = compute_quote_digests(drafts.iter().map(|draft| &draft.order_digest).zip(&bodies));
+    let signatures =
+        sign_all(&Vec::from_iter(drafts.iter().map(|draft| &draft.keys.signing_key).zip(digests)));
     (bodies.into_iter().zip(signatures).zip(terms))
-        .map(|((body, signature), terms)| Quote { authorization: Signed { body, signature }, terms })
+        .map(|((body, signature), terms)| FundedQuote { authorization: Signed { body, signature }, terms })
         .collect()
-}
-
-/// Signs a timeout for each dealer's keys and order digest.
-pub fn create_timeouts(requests: &[(&AccountKeys, Digest)]) -> Vec<Response> {
-    let digests =
-        requests.iter().map(|(keys, order_digest)| (&keys.signing_key, compute_timeout_digest(order_digest)));
-    (requests.iter().zip(sign_all(&Vec::from_iter(digests))))
-        .map(|((keys, _), signature)| Response::Timeout { dealer: keys.get_account(), signature })
-        .collect()
-}
-
-pub fn create_decline(keys: &AccountKeys, order_digest: &Digest) -> Response {
-    let signature = keys.signing_key.sign(&compute_decline_digest(order_digest));
-    Response::Decline { dealer: keys.get_account(), signature }
-}
-
-pub fn create_venue_decline(keys: &AccountKeys, order_digest: &Digest, venue: VenueId) -> Response {
-    let signature = keys.signing_key.sign(&compute_venue_decline_digest(order_digest, venue));
-    Response::VenueDecline { dealer: keys.get_account(), signature }
 }

@@ -5,12 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use rand::{SeedableRng, rngs::ChaCha12Rng};
+use rand::{CryptoRng, RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
 use vireo_market::{
     Asset, Auction, BondInstrument, Collar, CouponFrequency, DayCount, Instrument, InstrumentKind,
-    MARKET_VERSION, Market, MarketSpec, Member, MemberRole, PRICE_SCALE, ReferenceData, ReferencePrice,
-    Response,
+    MARKET_VERSION, Market, MarketSpec, Member, MemberRole, Order, PRICE_SCALE, QuoteFunding, ReferenceData,
+    ReferencePrice, Response, UnsignedResponse,
 };
 use vireo_protocol::{
     AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Configuration, Decision, DecisionCertificate,
@@ -20,9 +20,9 @@ use vireo_protocol::{
 };
 
 use crate::{
-    AccountKeys, BatchDraft, CertifiedBatch, CertifiedDecision, Defence, DraftLine, Funding,
-    InstructionDraft, OrderDraft, PaymentDraft, PayoutDraft, SealedBatch, create_order, create_payment,
-    create_quote, derive_trade, open_payout_memo,
+    AccountKeys, BatchDraft, CertifiedBatch, CertifiedDecision, Defence, DraftLine, Funding, FundingDraft,
+    InstructionDraft, OrderDraft, PaymentDraft, PayoutDraft, SealedBatch, create_funded_quotes, create_order,
+    create_payment, derive_trade, open_payout_memo,
 };
 
 pub const VENUE_COUNT: VenueId = 2;
@@ -150,6 +150,47 @@ pub fn create_market_spec() -> MarketSpec {
     }
 }
 
+/// Returns an unfunded quote that can be awarded until `expiry_ms`.
+pub fn create_quote(
+    keys: &AccountKeys,
+    order_digest: Digest,
+    prices: Vec<u64>,
+    expiry_ms: u64,
+    rng: &mut impl CryptoRng,
+) -> Response {
+    let dealer_secret = Secret::generate(rng);
+    UnsignedResponse::Quote { prices, expiry_ms, award_deadline_ms: expiry_ms, dealer_secret }
+        .sign(&keys.signing_key, order_digest)
+}
+
+/// Returns the answer to the award of the quote in `response`.
+pub fn create_quote_funding(
+    keys: &AccountKeys,
+    (order, order_digest): (&Order, Digest),
+    response: &Response,
+    funding: Funding,
+    rng: &mut impl CryptoRng,
+) -> QuoteFunding {
+    let quote = response.as_quote().expect("only a quote is funded");
+    let expiry_ms = quote.get_funding_expiry_ms(order.get_authorization());
+    let draft = FundingDraft { keys, order_digest, quote, funding, expiry_ms, memo_salt: rng.random() };
+    QuoteFunding::Funded(Box::new(create_funded_quotes(vec![draft]).remove(0)))
+}
+
+/// Returns a quote with its funding, as an auction holds its winner.
+pub fn create_funded_response(
+    keys: &AccountKeys,
+    order: (&Order, Digest),
+    prices: Vec<u64>,
+    funding: Funding,
+    expiry_ms: u64,
+    rng: &mut impl CryptoRng,
+) -> Response {
+    let response = create_quote(keys, order.1, prices, expiry_ms, rng);
+    let funding = create_quote_funding(keys, order, &response, funding, rng);
+    Response::Quote(response.as_quote().expect("the response is a quote").clone(), Some(funding))
+}
+
 /// Every method panics on invalid arguments.
 pub struct TestNetwork {
     pub configuration: Arc<Configuration>,
@@ -243,6 +284,8 @@ impl TestNetwork {
     }
 
     /// Returns the auction of `draft` in which `dealer-<i>` quotes `prices[i]`, in market units for each line.
+    ///
+    /// Every quote is funded, so that any of them can win. The other named dealers time out.
     pub fn create_auction(&mut self, draft: OrderDraft, prices: &[&[&str]]) -> Auction {
         let (client_keys, lines) = (derive_test_keys("client-0"), draft.lines.clone());
         let created = create_order(
@@ -264,17 +307,24 @@ impl TestNetwork {
             let prices: Option<_> = lines.iter().zip(*dealer_prices).map(parse_price).collect();
             let funding = self.fund_lines(&dealer, vireo_protocol::Party::Dealer, &lines);
             let (keys, prices) = (derive_test_keys(&dealer), prices.expect("the prices are valid"));
-            responses.push(Response::Quote(create_quote(
+            responses.push(create_funded_response(
                 &keys,
-                &order_digest,
+                (&order, order_digest),
                 prices,
                 funding,
                 self.expiry_ms,
                 &mut self.rng,
-            )));
+            ));
+        }
+        for (index, dealer) in
+            (0..DEALER_COUNT).map(|index| derive_test_keys(&format!("dealer-{index}"))).enumerate()
+        {
+            if index >= prices.len() && order.terms.dealers.contains(&dealer.get_account()) {
+                responses.push(UnsignedResponse::Timeout.sign(&dealer.signing_key, order_digest));
+            }
         }
         responses.sort_by_key(|response| *response.get_dealer());
-        Auction { order, responses }
+        Auction { order, responses, waiver: None }
     }
 
     /// Returns an auction for 1,000,000 face of the bond, which `dealer-1` wins against two rivals.

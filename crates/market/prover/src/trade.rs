@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, Opening, Relation, Secret, commit_all};
 use vireo_market::{
-    Auction, CurrencyValue, Match, RankedLine, Unmatched, compute_padding_value, hash_tied_blindings,
-    messages::QuotedPrices, open_scores, pad_scores,
+    Auction, CurrencyValue, Match, NoWinner, RankedLine, Unmatched, compute_padding_value,
+    hash_tied_blindings, messages::QuotedPrices, open_scores, pad_scores,
 };
 use vireo_protocol::{
     Decision, Party, Ranking, Side, Trade, TradeValues, append_ranking, compute_change, compute_trade_digests,
@@ -99,15 +99,16 @@ pub(crate) fn rank_scores(
 /// Applies the auction rule to a verified auction and derives the winner's trade.
 ///
 /// An unverified auction never causes a panic: its result is an error, or a decision that no certificate lists.
-pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, Unmatched> {
-    derive_trades(&[&auction.select_winner()?]).remove(0)
+pub fn derive_trade(auction: &Auction) -> Result<DerivedTrade, NoWinner> {
+    derive_trades(&[&auction.select_winner()?]).remove(0).map_err(NoWinner::Unmatched)
 }
 
 /// Derives the trade of each of `matches`, computing all commitments together, and then all digests.
 pub fn derive_trades(matches: &[&Match]) -> Vec<Result<DerivedTrade, Unmatched>> {
     let (mut rankings, mut openings) = (Vec::with_capacity(matches.len()), Vec::with_capacity(matches.len()));
     for matched in matches {
-        let ((side, scores), commitments) = (matched.open_scores(), matched.list_signed_scores());
+        let ((side, scores), commitments) =
+            (matched.open_scores(), Vec::from_iter(matched.find_signed_score()));
         openings.extend(&scores[commitments.len()..]);
         openings.extend(matched.winner.lines.iter().map(|line| line.cash));
         rankings.push((side, scores, commitments));
