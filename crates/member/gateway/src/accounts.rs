@@ -107,8 +107,8 @@ pub(crate) struct Accounts {
     indexes_by_key: HashMap<PublicKey, AccountIndex>,
     indexes_by_member: HashMap<MemberId, AccountIndex>,
     api_keys: HashSet<PublicKey>,
-    /// The accounts whose allocators have work, each with the time at which it is due.
-    due_allocators: BTreeSet<(u64, AccountIndex)>,
+    /// The accounts whose allocators may have work.
+    due_allocators: BTreeSet<AccountIndex>,
     /// The stored controls of accounts that the members file or the market does not list yet.
     pub unhosted_controls: BTreeMap<PublicKey, Controls>,
 }
@@ -217,7 +217,7 @@ impl Accounts {
 
     /// Returns the funds of an account for a change, which the next [`Accounts::poll_allocator`] follows up.
     pub fn update_funds(&mut self, index: AccountIndex) -> &mut Funds<Holder> {
-        self.due_allocators.insert((0, index));
+        self.due_allocators.insert(index);
         &mut self.accounts[index].funds
     }
 
@@ -226,17 +226,14 @@ impl Accounts {
     }
 
     /// Advances one allocator that is due, if there is one.
-    pub fn poll_allocator(&mut self, now_ms: u64) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
-        let &(_, index) = self.due_allocators.first().filter(|(due_ms, _)| *due_ms <= now_ms)?;
-        self.due_allocators.pop_first();
-        let allocator = &mut self.accounts[index].funds.allocator;
-        let allocations = allocator.advance(now_ms);
-        self.due_allocators.extend(allocator.get_next_deadline_ms().map(|due_ms| (due_ms, index)));
-        Some((index, allocations))
+    pub fn poll_allocator(&mut self) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
+        let index = self.due_allocators.pop_first()?;
+        Some((index, self.accounts[index].funds.allocator.advance()))
     }
 
+    /// Returns 0 if an allocator is due.
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.due_allocators.first().map(|(due_ms, _)| *due_ms)
+        self.due_allocators.first().map(|_| 0)
     }
 }
 

@@ -1,29 +1,29 @@
-//! Reserves an account's notes for concurrent orders, quotes and payments.
+//! Reserves an account's notes for concurrent orders, awards and payments. It reads no clock.
+//!
+//! ```text
+//! request ─▶ Uncovered ─▶ Queued ─▶ Granted ─▶ Certified ─▶ ended by the ledger's event, or by `release`
+//!                └───────────┴─▶ Insufficient
+//! ```
+//!
+//! A request joins the queues of its assets only once the holding covers it beside those that have joined before.
+//! It joins all of them at once, and each queue is served strictly in order, so two requests cannot deadlock.
+//! No note has two holders, and every granted note is on the ledger.
 
-mod quotes;
-
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    hash::Hash,
-};
+use std::{collections::BTreeSet, hash::Hash};
 
 use foldhash::HashMap;
-pub use quotes::LeaseId;
 use vireo_protocol::{AssetId, limits::MAX_INPUT_NOTES};
 
 use crate::{
     GroupId, NoteChange,
-    pool::{HELD_WEIGHT, NotePool, PoolOutcome, SPENDING_WEIGHT, Waiter},
+    pool::{NotePool, Owner, PoolOutcome, Ticket, Waiter},
 };
-
-/// A request that needs more inputs of one asset waits for a merge, which only the ledger has to verify.
-const MAX_INPUTS_PER_ASSET: usize = 64;
 
 /// What a request needs of one asset.
 #[derive(Clone, Copy)]
 pub struct Need {
     pub asset: AssetId,
-    /// The request is insufficient if the account holds less.
+    /// The least that the holder's trade or payment spends. The request is insufficient if the account has less.
     pub minimum: u64,
     /// The amount to reserve, or all that the account holds if that is less.
     pub amount: u64,
@@ -35,93 +35,108 @@ impl Need {
     }
 }
 
+/// The account's holding, without its certified trades, is below one of a request's minimums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shortfall {
-    /// The account holds too little.
-    Insufficient,
-    /// The account holds enough, but other holders are about to spend it.
-    Reserved,
+pub struct InsufficientFunds;
+
+/// Names a split in progress, for [`Allocator::cancel_split`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SplitId {
+    asset: AssetId,
+    index: u64,
 }
 
 #[derive(Clone, PartialEq, Eq)]
 pub enum Allocation<H> {
-    /// `inputs` cover every need of `holder`, until [`Allocator::release`].
+    /// `inputs` cover every need of `holder`, until [`Allocator::release`] or until the ledger spends one of them.
     Granted { holder: H, inputs: Vec<GroupId> },
-    /// The request has ended, because the account holds less than one of its minimums.
+    /// The request has ended: certified trades and ledger events have spent so much of what the account had received
+    /// by the request's arrival that one of its minimums does not remain. Notes that are only held never cause this.
     Insufficient { holder: H },
-    /// The caller must pay `inputs` to the account itself as `amounts`: see [`crate::Funds::add_split`].
-    Split { asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
+    /// The caller must pay `inputs` to the account itself as `amounts`, or else call [`Allocator::cancel_split`].
+    Split { id: SplitId, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
 }
 
-struct Reservation {
-    ticket: u64,
-    /// Each need with its inputs, which are empty while it waits.
-    parts: Vec<(Need, Vec<GroupId>)>,
-    /// With a lease, the reservation itself holds its inputs only while it is matched.
-    lease: Option<LeaseId>,
-    /// Whether a quote on `lease` has requested exclusive notes.
-    is_exclusive: bool,
-    is_matched: bool,
-    has_won: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestState {
+    /// The holding covers the request only if some other holder does not trade. It delays no other request.
+    Uncovered,
+    /// It waits for change, for a split or for a release.
+    Queued,
+    Granted,
+    /// It is granted, and [`Allocator::record_certificate`] was called.
+    Certified,
 }
 
-impl Reservation {
-    fn new(ticket: u64, parts: Vec<(Need, Vec<GroupId>)>) -> Self {
-        Self { ticket, parts, lease: None, is_exclusive: false, is_matched: false, has_won: false }
-    }
+/// A request's state in one asset.
+struct Part {
+    need: Need,
+    /// [`NotePool::get_credited_total`] at the request's arrival.
+    credited_total: u128,
+    /// What the part adds to its pool's committed total, unless the request is uncovered.
+    committed_amount: u64,
+    /// Empty until the part is granted.
+    inputs: Vec<GroupId>,
+}
 
+struct Request {
+    /// The order of arrival while the request is uncovered, and then the order in the queues.
+    ticket: Ticket,
+    state: RequestState,
+    parts: Vec<Part>,
+}
+
+impl Request {
     fn list_inputs(&self) -> Vec<GroupId> {
-        self.parts.iter().flat_map(|(_, inputs)| inputs).copied().collect()
+        self.parts.iter().flat_map(|part| &part.inputs).copied().collect()
+    }
+
+    fn has_inputs(&self) -> bool {
+        matches!(self.state, RequestState::Granted | RequestState::Certified)
     }
 }
 
-fn get_max_input_count(asset_count: usize) -> usize {
-    (MAX_INPUT_NOTES / asset_count.max(1)).clamp(2, MAX_INPUTS_PER_ASSET)
-}
-
-/// `H` names a holder, which has at most one request or reservation at a time.
+/// `H` names a holder, which has at most one request at a time.
 pub struct Allocator<H> {
     pools: HashMap<AssetId, Box<NotePool<H>>>,
-    reservations: HashMap<H, Reservation>,
-    /// The keys of `reservations` that have no lease, and so hold their inputs from the grant.
-    unleased_holders: BTreeSet<H>,
-    next_ticket: u64,
-    /// The pools whose waiters may be servable, each with the time at which to try.
-    due_pools: BTreeSet<(u64, AssetId)>,
-    /// The assets of each open lease, by its end time and ticket.
-    leases: BTreeMap<(u64, u64), Vec<AssetId>>,
-    /// The quotes with a lease and without inputs, each with the time at which to try.
-    due_quotes: BTreeSet<(u64, H)>,
+    requests: HashMap<H, Request>,
+    next_ticket: Ticket,
+    /// The pools that [`Allocator::advance`] has yet to serve.
+    changed_assets: BTreeSet<AssetId>,
 }
 
 impl<H> Default for Allocator<H> {
     fn default() -> Self {
-        Self {
-            pools: HashMap::default(),
-            reservations: HashMap::default(),
-            unleased_holders: BTreeSet::new(),
-            next_ticket: 0,
-            due_pools: BTreeSet::new(),
-            leases: BTreeMap::new(),
-            due_quotes: BTreeSet::new(),
-        }
+        let (pools, requests, changed_assets) = Default::default();
+        Self { pools, requests, next_ticket: 0, changed_assets }
     }
 }
 
-impl<H: Copy + Ord + Hash> Allocator<H> {
-    pub fn apply_change(&mut self, change: NoteChange) {
-        match change {
-            NoteChange::Added { asset, group, amount } => {
-                self.update_pool(asset, |pool| pool.add_note(group, amount))
+impl<H: Copy + Eq + Hash> Allocator<H> {
+    /// Applies all the changes of one ledger event. It ends each reservation and each split whose note they spend.
+    pub fn apply_changes(&mut self, changes: impl IntoIterator<Item = NoteChange>) {
+        let (mut assets, mut holders) = (BTreeSet::new(), Vec::new());
+        for change in changes {
+            let (NoteChange::Added { asset, .. } | NoteChange::Removed { asset, .. }) = change;
+            assets.insert(asset);
+            let pool = self.pools.entry(asset).or_default();
+            match change {
+                NoteChange::Added { group, amount, .. } => pool.notes.insert(group, amount),
+                NoteChange::Removed { group, .. } => match pool.notes.remove(group) {
+                    Some(Owner::Holder(holder)) => holders.push(holder),
+                    Some(Owner::Split(index)) => pool.finish_split(index),
+                    None => {}
+                },
             }
-            NoteChange::Removed { asset, group } => self.update_pool(asset, |pool| pool.remove_note(group)),
         }
-    }
-
-    /// Returns the amount of `asset` that is reserved, and the number of its notes.
-    pub fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
-        let notes = self.pools.get(asset).map(|pool| &pool.notes);
-        notes.map_or((0, 0), |notes| (notes.get_total() - notes.get_free_total(), notes.get_count()))
+        assets.into_iter().for_each(|asset| self.update_pool(asset).record_credit());
+        holders.dedup();
+        for holder in holders {
+            // A request that had notes of only some of its assets starts again.
+            if let Some(request) = self.remove_request(holder).filter(|request| !request.has_inputs()) {
+                self.insert_request(holder, request.parts.iter().map(|part| part.need));
+            }
+        }
     }
 
     /// Returns the total of the account's notes of `asset`, free or reserved.
@@ -129,264 +144,243 @@ impl<H: Copy + Ord + Hash> Allocator<H> {
         self.pools.get(asset).map_or(0, |pool| pool.notes.get_total())
     }
 
-    /// Queues a request, which [`Allocator::advance`] answers, in place of any reservation of `holder`.
+    /// Returns the total without the minimums of certified reservations. A quote requires its amount of this.
+    pub fn get_uncertified_total(&self, asset: &AssetId) -> u128 {
+        self.pools.get(asset).map_or(0, |pool| pool.get_uncertified_total())
+    }
+
+    /// Returns the total without the amounts of all queued, granted and certified requests.
     ///
-    /// `needs` must be non-empty, with distinct assets.
-    pub fn request(&mut self, now_ms: u64, holder: H, needs: &[Need]) -> Result<(), Shortfall> {
+    /// No certificate can change whether an amount up to this is sufficient.
+    pub fn get_uncommitted_total(&self, asset: &AssetId) -> u128 {
+        self.pools.get(asset).map_or(0, |pool| pool.get_uncommitted_total())
+    }
+
+    /// Returns the amount of `asset` that is in reserved notes, and the number of all its notes.
+    pub fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
+        let notes = self.pools.get(asset).map(|pool| &pool.notes);
+        notes.map_or((0, 0), |notes| (notes.get_total() - notes.get_free_total(), notes.get_count()))
+    }
+
+    /// Starts a request, which [`Allocator::advance`] answers, in place of any request or reservation of `holder`.
+    ///
+    /// `needs` must be non-empty, with distinct assets. After an error, `holder` has nothing.
+    pub fn request(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
         self.release(holder);
-        let needs = self.check_needs(needs)?;
-        let (ticket, asset_count) = (self.next_ticket, needs.len());
-        self.next_ticket += 1;
-        for &Need { asset, minimum, amount } in &needs {
-            let (max_input_count, may_overtake) = (get_max_input_count(asset_count), asset_count == 1);
-            let waiter = Waiter { holder, minimum, amount, max_input_count, may_overtake, since_ms: now_ms };
-            self.update_pool(asset, |pool| pool.add_waiter(ticket, waiter));
+        // An authorization needs an input of each asset that it delivers, even for an amount of zero.
+        if needs.iter().any(|need| self.get_uncertified_total(&need.asset) < need.minimum.max(1).into()) {
+            return Err(InsufficientFunds);
         }
-        let parts = needs.into_iter().map(|need| (need, Vec::new())).collect();
-        self.reservations.insert(holder, Reservation::new(ticket, parts));
-        self.unleased_holders.insert(holder);
+        self.insert_request(holder, needs.iter().copied());
         Ok(())
     }
 
-    /// Reserves exactly `inputs` for `holder`, if they are free and cover `needs`. Returns whether it has.
+    /// Grants exactly `inputs` to `holder`, in place of any request or reservation that it has, without an [`Allocation`].
+    ///
+    /// Returns false, and leaves `holder` with nothing, unless `inputs` are unspent, free, only of the assets of
+    /// `needs`, and cover them. A need with an amount of 0 requires only some input of its asset.
     pub fn restore_reservation(&mut self, holder: H, needs: &[Need], inputs: &[GroupId]) -> bool {
         self.release(holder);
         let find_part = |need: &Need| {
             let pool = self.pools.get(&need.asset)?;
-            let groups: Vec<_> = inputs.iter().copied().filter(|group| pool.notes.is_free(group)).collect();
-            let amount = pool.cap_amount(need.amount).max(need.minimum).max(1);
-            (pool.notes.sum_amounts(&groups) >= amount.into()).then_some((*need, groups))
+            let inputs: Vec<_> = inputs.iter().copied().filter(|group| pool.notes.is_free(group)).collect();
+            let committed_amount = pool.cap_amount(need.amount).max(need.minimum);
+            (!inputs.is_empty() && pool.notes.sum_amounts(&inputs) >= committed_amount.into())
+                .then_some(Part { need: *need, credited_total: 0, committed_amount, inputs })
         };
         let Some(parts) = needs.iter().map(find_part).collect() else { return false };
-        let reservation = Reservation::new(self.next_ticket, parts);
-        if reservation.list_inputs().len() != inputs.len() {
+        let request = Request { ticket: self.take_ticket(), state: RequestState::Granted, parts };
+        if request.list_inputs().len() != inputs.len() {
             return false;
         }
-        self.next_ticket += 1;
-        for (need, groups) in &reservation.parts {
-            self.update_pool(need.asset, |pool| pool.notes.hold(groups, HELD_WEIGHT));
+        for part in &request.parts {
+            let pool = self.update_pool(part.need.asset);
+            pool.add_commitment(request.ticket, holder, part.committed_amount);
+            pool.notes.hold(&part.inputs, Owner::Holder(holder));
         }
-        self.reservations.insert(holder, reservation);
-        self.unleased_holders.insert(holder);
+        self.requests.insert(holder, request);
         true
     }
 
-    /// Returns whether `group` is among the notes of `holder`, or is free and no input of a quote.
-    pub(crate) fn is_available(&self, holder: H, asset: &AssetId, group: &GroupId) -> bool {
-        // A quote on a lease holds its inputs only once it is matched.
-        let is_quoted = || {
-            self.reservations.len() > self.unleased_holders.len()
-                && (self.reservations.values().flat_map(|reservation| &reservation.parts))
-                    .any(|(_, inputs)| inputs.contains(group))
-        };
-        (self.pools.get(asset).is_some_and(|pool| pool.notes.is_free(group)) && !is_quoted())
-            || (self.reservations.get(&holder))
-                .is_some_and(|reservation| reservation.list_inputs().contains(group))
-    }
-
-    /// Adds `group`, if it is free, to the notes of `holder`, which must have no lease and no open request.
-    pub fn extend_reservation(&mut self, holder: H, asset: AssetId, group: GroupId) {
-        let Some(pool) = self.pools.get_mut(&asset).filter(|pool| pool.notes.is_free(&group)) else { return };
-        let reservation = self.reservations.entry(holder).or_insert_with(|| {
-            self.next_ticket += 1;
-            Reservation::new(self.next_ticket - 1, Vec::new())
-        });
-        self.unleased_holders.insert(holder);
-        reservation.parts.push((Need::new(asset, 0), vec![group]));
-        pool.notes.hold(&[group], HELD_WEIGHT + if reservation.is_matched { SPENDING_WEIGHT } else { 0 });
-    }
-
-    pub fn is_waiting(&self, holder: H) -> bool {
-        let reservation = self.reservations.get(&holder);
-        reservation.is_some_and(|reservation| reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()))
-    }
-
-    /// Ends the wait of `holder` by granting it notes that others may hold too.
+    /// Returns `None` if `holder` has no request, as after the ledger has spent one of its notes.
     ///
-    /// The ledger spends a note once, so if two of its holders both win, it refuses one and that order is retried.
-    pub fn share_notes(&mut self, now_ms: u64, holder: H) -> Result<Vec<GroupId>, Shortfall> {
-        let reservation = self.reservations.get_mut(&holder).ok_or(Shortfall::Insufficient)?;
-        if let Some(lease) = reservation.lease {
-            return self.select_quote_inputs(now_ms, holder, lease).inspect_err(|_| self.release(holder));
-        }
-        let (ticket, max_input_count) =
-            (reservation.ticket, MAX_INPUT_NOTES / reservation.parts.len().max(1));
-        let mut result = Ok(());
-        for (need, inputs) in &mut reservation.parts {
-            let pool = self.pools.entry(need.asset).or_default();
-            if !inputs.is_empty() && pool.notes.contains_all(inputs) {
-                continue;
-            }
-            pool.notes.release(&std::mem::take(inputs), HELD_WEIGHT);
-            pool.remove_waiter(ticket);
-            self.due_pools.insert((0, need.asset));
-            let amount = pool.cap_amount(need.amount);
-            if amount < need.minimum {
-                result = Err(Shortfall::Insufficient);
-                break;
-            }
-            let is_affordable = pool.won_total + u128::from(amount) <= pool.notes.get_total();
-            match is_affordable.then(|| pool.notes.hold_shared(amount, max_input_count)).flatten() {
-                Some(groups) => *inputs = groups,
-                None => result = Err(Shortfall::Reserved),
-            }
-        }
-        let inputs = result.map(|()| reservation.list_inputs());
-        if inputs.is_err() {
-            self.release(holder);
-        }
-        inputs
+    /// A new request is [`RequestState::Uncovered`] until the next [`Allocator::advance`].
+    pub fn get_state(&self, holder: H) -> Option<RequestState> {
+        self.requests.get(&holder).map(|request| request.state)
     }
 
-    /// Records that `holder` may be about to spend its notes, so that others prefer to share different ones.
+    /// Returns the notes of `holder`, if it is granted or certified. They are all unspent.
+    pub fn list_inputs(&self, holder: H) -> Option<Vec<GroupId>> {
+        self.requests.get(&holder).filter(|request| request.has_inputs()).map(Request::list_inputs)
+    }
+
+    /// Records that a trade on the notes of the granted `holder` has a verified certificate.
     ///
-    /// Its amount stays available to them, since a match with a counterparty that cannot pay spends nothing.
-    pub fn record_match(&mut self, holder: H) {
-        let Some(reservation) = self.reservations.get_mut(&holder) else { return };
-        if !std::mem::replace(&mut reservation.is_matched, true) {
-            for (need, inputs) in &reservation.parts {
-                self.pools.entry(need.asset).or_default().notes.hold(inputs, SPENDING_WEIGHT);
-            }
-        }
+    /// Its minimums then count as spent, which can make other requests insufficient before the ledger's event does.
+    pub fn record_certificate(&mut self, holder: H) {
+        self.replace_state(holder, RequestState::Granted, RequestState::Certified);
     }
 
-    /// Returns the holders without a lease that have one of the inputs of the quote `holder`.
-    pub fn list_overlapping_holders(&self, holder: H) -> Vec<H> {
-        let Some(quote) = self.reservations.get(&holder).filter(|_| !self.unleased_holders.is_empty()) else {
-            return Vec::new();
-        };
-        let inputs = BTreeSet::from_iter(quote.list_inputs());
-        let is_overlapping = |other: &H| {
-            self.reservations[other]
-                .parts
-                .iter()
-                .flat_map(|(_, groups)| groups)
-                .any(|group| inputs.contains(group))
-        };
-        self.unleased_holders.iter().copied().filter(is_overlapping).collect()
+    /// Reverses [`Allocator::record_certificate`], for a holder that keeps its notes after its trade has failed.
+    pub fn withdraw_certificate(&mut self, holder: H) {
+        self.replace_state(holder, RequestState::Certified, RequestState::Granted);
     }
 
-    /// Like [`Self::record_match`], but others can share only what remains without the amount of `holder`.
-    pub fn record_win(&mut self, holder: H) {
-        self.record_match(holder);
-        let Some(reservation) = self.reservations.get_mut(&holder).filter(|reservation| !reservation.has_won)
-        else {
-            return;
+    /// Returns whether a request for `asset` is uncovered, so that a certificate may make it insufficient.
+    pub fn has_uncovered_request(&self, asset: &AssetId) -> bool {
+        self.pools.get(asset).is_some_and(|pool| !pool.uncovered_holders.is_empty())
+    }
+
+    /// Returns the holders in the state [`RequestState::Granted`] that have notes of `asset`, oldest first.
+    pub fn list_uncertified_holders(&self, asset: &AssetId) -> impl Iterator<Item = H> {
+        let holders = self.pools.get(asset).into_iter().flat_map(|pool| pool.list_committed_holders());
+        holders.filter(|holder| self.get_state(*holder) == Some(RequestState::Granted))
+    }
+
+    /// Returns the uncertified holders of each asset for which `holder` waits. One with several of them is repeated.
+    ///
+    /// To preempt one, release it: its notes go to the first request in the queue.
+    pub fn list_blocking_holders(&self, holder: H) -> Vec<H> {
+        let Some(request) = self.requests.get(&holder) else { return Vec::new() };
+        let is_awaited = |part: &&Part| match request.state {
+            RequestState::Uncovered => !self.pools[&part.need.asset].is_covered(&part.need),
+            _ => part.inputs.is_empty(),
         };
-        reservation.has_won = true;
-        for (need, _) in &reservation.parts {
-            self.pools.entry(need.asset).or_default().won_total += u128::from(need.amount);
-        }
+        let parts = request.parts.iter().filter(is_awaited);
+        parts.flat_map(|part| self.list_uncertified_holders(&part.need.asset)).collect()
     }
 
     /// Ends the request or the reservation of `holder`, if it has one.
     pub fn release(&mut self, holder: H) {
-        let Some(Reservation { ticket, parts, lease, is_exclusive, is_matched, has_won }) =
-            self.reservations.remove(&holder)
-        else {
-            return;
-        };
-        self.unleased_holders.remove(&holder);
-        for (need, _) in parts.iter().filter(|_| is_exclusive) {
-            self.update_pool(need.asset, |pool| pool.release_exclusive_note(ticket));
-        }
-        let weight = match (lease, is_matched) {
-            (Some(_), false) => return,
-            (Some(lease), true) => {
-                self.end_lease(lease);
-                SPENDING_WEIGHT
-            }
-            (None, false) => HELD_WEIGHT,
-            (None, true) => HELD_WEIGHT + SPENDING_WEIGHT,
-        };
-        for (need, inputs) in parts {
-            self.update_pool(need.asset, |pool| {
-                pool.remove_waiter(ticket);
-                pool.notes.release(&inputs, weight);
-                pool.won_total -= if has_won { need.amount.into() } else { 0 };
-            });
-        }
+        self.remove_request(holder);
     }
 
-    /// Ends the split of `asset`, whether the ledger has applied it or not.
-    pub fn finish_split(&mut self, asset: AssetId) {
-        self.update_pool(asset, NotePool::finish_split);
+    /// Frees the inputs of a split that the ledger can no longer execute. It does nothing after the split's event.
+    pub fn cancel_split(&mut self, id: SplitId) {
+        self.update_pool(id.asset).finish_split(id.index);
     }
 
     /// Serves the requests that the changes since the last call allow.
-    pub fn advance(&mut self, now_ms: u64) -> Vec<Allocation<H>> {
+    pub fn advance(&mut self) -> Vec<Allocation<H>> {
         let (mut allocations, mut outcomes) = (Vec::new(), Vec::new());
-        self.expire_leases(now_ms);
-        while let Some(&(_, asset)) = self.due_pools.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
-            self.due_pools.pop_first();
-            let due_ms = self.pools.entry(asset).or_default().serve_requests(now_ms, &mut outcomes);
-            self.due_pools.extend(due_ms.map(|due_ms| (due_ms, asset)));
-            for outcome in outcomes.drain(..) {
-                allocations.extend(self.apply_outcome(now_ms, asset, outcome));
-            }
+        while let Some(&asset) = self.changed_assets.first() {
+            self.admit_requests(asset, &mut allocations);
+            self.changed_assets.remove(&asset);
+            self.pools.entry(asset).or_default().serve_waiters(&mut outcomes);
+            allocations.extend(outcomes.drain(..).filter_map(|outcome| self.apply_outcome(asset, outcome)));
         }
-        self.serve_quotes(now_ms, &mut allocations);
         allocations
     }
 
-    pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        let deadlines_ms = [
-            self.due_pools.first().map(|(due_ms, _)| *due_ms),
-            self.due_quotes.first().map(|(due_ms, _)| *due_ms),
-            self.leases.keys().next().map(|(end_ms, _)| *end_ms),
-        ];
-        deadlines_ms.into_iter().flatten().min()
+    fn take_ticket(&mut self) -> Ticket {
+        self.next_ticket += 1;
+        self.next_ticket
     }
 
-    /// Returns `needs` with positive amounts, if the account holds each minimum.
-    fn check_needs(&self, needs: &[Need]) -> Result<Vec<Need>, Shortfall> {
-        let check_need = |need: &Need| {
-            // An authorization needs an input of each asset that it delivers, even for an amount of zero.
-            let minimum = need.minimum.max(1);
-            (self.get_total(&need.asset) >= minimum.into())
-                .then_some(Need { minimum, amount: need.amount.max(minimum), ..*need })
-                .ok_or(Shortfall::Insufficient)
+    fn update_pool(&mut self, asset: AssetId) -> &mut NotePool<H> {
+        self.changed_assets.insert(asset);
+        self.pools.entry(asset).or_default()
+    }
+
+    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>) {
+        let ticket = self.take_ticket();
+        let create_part = |need: Need| {
+            let (pool, minimum) = (self.update_pool(need.asset), need.minimum.max(1));
+            pool.uncovered_holders.insert(ticket, holder);
+            let need = Need { minimum, amount: need.amount.max(minimum), ..need };
+            Part { need, credited_total: pool.get_credited_total(), committed_amount: 0, inputs: Vec::new() }
         };
-        needs.iter().map(check_need).collect()
+        let parts = needs.map(create_part).collect();
+        self.requests.insert(holder, Request { ticket, state: RequestState::Uncovered, parts });
     }
 
-    fn update_pool(&mut self, asset: AssetId, update: impl FnOnce(&mut NotePool<H>)) {
-        let pool = self.pools.entry(asset).or_default();
-        update(pool);
-        if pool.has_waiters() {
-            self.due_pools.insert((0, asset));
+    fn remove_request(&mut self, holder: H) -> Option<Request> {
+        self.withdraw_certificate(holder);
+        let request = self.requests.remove(&holder)?;
+        for part in &request.parts {
+            let pool = self.update_pool(part.need.asset);
+            pool.remove_request(request.ticket, part.committed_amount);
+            pool.notes.release(&part.inputs);
+        }
+        Some(request)
+    }
+
+    /// Moves `holder` between the states `Granted` and `Certified`.
+    fn replace_state(&mut self, holder: H, old_state: RequestState, new_state: RequestState) {
+        let Some(request) = self.requests.get_mut(&holder).filter(|request| request.state == old_state)
+        else {
+            return;
+        };
+        request.state = new_state;
+        for Part { need, .. } in &request.parts {
+            self.changed_assets.insert(need.asset);
+            let certified_total = &mut self.pools.entry(need.asset).or_default().certified_total;
+            match new_state {
+                RequestState::Certified => *certified_total += u128::from(need.minimum),
+                _ => *certified_total -= u128::from(need.minimum),
+            }
         }
     }
 
-    fn apply_outcome(
-        &mut self,
-        now_ms: u64,
-        asset: AssetId,
-        outcome: PoolOutcome<H>,
-    ) -> Option<Allocation<H>> {
+    /// Queues or ends the uncovered requests for `asset` that can be, oldest first.
+    fn admit_requests(&mut self, asset: AssetId, allocations: &mut Vec<Allocation<H>>) {
+        let holders: Vec<_> = self.pools[&asset].uncovered_holders.values().copied().collect();
+        for holder in holders {
+            let Request { ticket, parts, .. } = &self.requests[&holder];
+            let list_uncovered_parts = || {
+                (parts.iter().map(|part| (part, &self.pools[&part.need.asset])))
+                    .filter(|(part, pool)| !pool.is_covered(&part.need))
+            };
+            if list_uncovered_parts()
+                .any(|(part, pool)| pool.get_outflow() + u128::from(part.need.minimum) > part.credited_total)
+            {
+                self.release(holder);
+                allocations.push(Allocation::Insufficient { holder });
+            } else if list_uncovered_parts().all(|(_, pool)| !pool.has_commitment_before(*ticket)) {
+                // Otherwise later requests that never trade could overtake it for ever.
+                self.enqueue_request(holder);
+            }
+        }
+    }
+
+    fn enqueue_request(&mut self, holder: H) {
+        let ticket = self.take_ticket();
+        let request = self.requests.get_mut(&holder).expect("an uncovered holder has a request");
+        let asset_count = request.parts.len();
+        for Part { need, committed_amount, .. } in &mut request.parts {
+            self.changed_assets.insert(need.asset);
+            let pool = self.pools.entry(need.asset).or_default();
+            pool.uncovered_holders.remove(&request.ticket);
+            *committed_amount = pool.compute_commitment(need);
+            pool.add_commitment(ticket, holder, *committed_amount);
+            let waiter = Waiter {
+                holder,
+                minimum: need.minimum,
+                amount: need.amount,
+                max_input_count: (MAX_INPUT_NOTES / asset_count).max(1),
+            };
+            pool.add_waiter(ticket, waiter);
+        }
+        (request.ticket, request.state) = (ticket, RequestState::Queued);
+    }
+
+    fn apply_outcome(&mut self, asset: AssetId, outcome: PoolOutcome<H>) -> Option<Allocation<H>> {
         match outcome {
-            PoolOutcome::Granted(holder, groups) => {
-                let reservation = self.reservations.get_mut(&holder)?;
-                reservation.parts.iter_mut().find(|(need, _)| need.asset == asset)?.1 = groups;
-                if reservation.parts.iter().any(|(_, inputs)| inputs.is_empty()) {
-                    return None;
-                }
-                if reservation
-                    .parts
-                    .iter()
-                    .all(|(need, inputs)| self.pools[&need.asset].notes.contains_all(inputs))
-                {
-                    return Some(Allocation::Granted { holder, inputs: reservation.list_inputs() });
-                }
-                // A note of one asset was spent by another holder while the request waited for the rest.
-                let needs: Vec<_> = reservation.parts.iter().map(|(need, _)| *need).collect();
-                self.request(now_ms, holder, &needs).err().map(|_| Allocation::Insufficient { holder })
+            PoolOutcome::Granted(holder, inputs) => {
+                let request = self.requests.get_mut(&holder)?;
+                request.parts.iter_mut().find(|part| part.need.asset == asset)?.inputs = inputs;
+                request.parts.iter().all(|part| !part.inputs.is_empty()).then(|| {
+                    request.state = RequestState::Granted;
+                    Allocation::Granted { holder, inputs: request.list_inputs() }
+                })
             }
             PoolOutcome::Insufficient(holder) => {
                 self.release(holder);
                 Some(Allocation::Insufficient { holder })
             }
-            PoolOutcome::Split { inputs, amounts } => Some(Allocation::Split { asset, inputs, amounts }),
+            PoolOutcome::Split { index, inputs, amounts } => {
+                Some(Allocation::Split { id: SplitId { asset, index }, asset, inputs, amounts })
+            }
         }
     }
 }

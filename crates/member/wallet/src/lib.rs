@@ -1,4 +1,4 @@
-//! A member's notes and balances, and their allocation to concurrent orders, quotes and payments.
+//! A member's notes and balances, and their allocation to concurrent orders, awards and payments.
 //!
 //! A [`Wallet`] is a pure function of its account's keys and events, so applying the events from the first on
 //! restores it from the seed. An [`Allocator`] holds the volatile part: which notes are reserved for what. Losing
@@ -12,7 +12,7 @@ mod opening;
 mod pool;
 mod wallet;
 
-pub use allocator::{Allocation, Allocator, LeaseId, Need, Shortfall};
+pub use allocator::{Allocation, Allocator, InsufficientFunds, Need, RequestState, SplitId};
 pub use deposit::split_deposit;
 pub use funds::{Balance, Funds};
 pub use holding::Holding;

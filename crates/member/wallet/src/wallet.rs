@@ -35,10 +35,6 @@ impl NoteGroup {
         Self { notes: vec![note.body], total: opening }
     }
 
-    pub fn compute_id(&self, owner: PublicKey) -> GroupId {
-        convert_to_group_id(&Note { owner, body: self.notes[0] }.compute_nullifier())
-    }
-
     pub fn create_change(&self, group: GroupId) -> NoteChange {
         NoteChange::Added { asset: self.get_asset(), group, amount: self.get_amount() }
     }

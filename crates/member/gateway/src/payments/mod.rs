@@ -16,13 +16,12 @@ use std::{
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
-use vireo_ledger_client::SubmissionOutcome;
 use vireo_protocol::{
-    AssetId, Event, Nullifier, Payment, PaymentAuthorization, PaymentKind, Receipt, Refusal, Signed,
+    AssetId, Event, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed,
     Submission,
 };
 use vireo_prover::PaymentError;
-use vireo_wallet::{GroupId, Need};
+use vireo_wallet::{GroupId, Need, SplitId};
 
 pub(crate) use self::{
     applied::{PaymentRequest, create_payment_update},
@@ -54,8 +53,6 @@ const MAX_ATTEMPTS: u32 = 4;
 pub(crate) struct Payments {
     operations: BTreeMap<Nullifier, Operation>,
     operation_shares: Shares,
-    /// The pool splits that the settlement nodes are yet to store, by the digest of their submission.
-    unstored_splits: BTreeMap<Digest, PaymentAuthorization>,
     /// The ledger time by which the attempts of all earlier processes have expired.
     earlier_expiry_ms: Option<u64>,
     /// The latest [`MAX_OPERATIONS`] refused calls, so that a late copy of one does not start its payment again.
@@ -106,6 +103,7 @@ impl Payments {
         &mut self,
         context: &mut Context,
         account: AccountIndex,
+        id: SplitId,
         asset: AssetId,
         inputs: &[GroupId],
         amounts: &[u64],
@@ -113,8 +111,7 @@ impl Payments {
         tracing::debug!(input_count = inputs.len(), output_count = amounts.len(), "splitting notes");
         context.metrics.split_count += 1;
         context.metrics.split_output_count += amounts.len() as u64;
-        let purpose = Purpose::PoolSplit { asset, inputs: inputs.to_vec() };
-        let request = PaymentRequest::new(account, purpose, String::new());
+        let request = PaymentRequest::new(account, Purpose::PoolSplit(id), String::new());
         let mut operation = Operation::new(request, Digest(context.rng.random()));
         let payout = create_payout(context.accounts[account].keys.address, asset, amounts);
         operation.prove_payment(context, PaymentKind::Transfer, inputs, vec![payout]);
@@ -170,11 +167,19 @@ impl Payments {
         operation.prove_payment(context, kind, inputs, payouts);
     }
 
-    /// The reply is final at once, since any earlier attempt at the same terms spends notes that the wallet lacks.
     pub fn handle_insufficient(&mut self, context: &mut Context, nullifier: &Nullifier) {
-        let error =
-            ApiError::new(ErrorCode::InsufficientFunds, "the settled holdings do not cover the payment");
-        self.finish_operation(context, nullifier, Err(error));
+        let Some(PaymentRequest { account, purpose: Purpose::Payment { asset, amounts, .. }, .. }) =
+            self.operations.get(nullifier).map(|operation| &operation.request)
+        else {
+            return;
+        };
+        let (code, message) = (ErrorCode::InsufficientFunds, "the settled holdings do not cover the payment");
+        if context.accounts[*account].get_funds().allocator.get_total(asset) < amounts.iter().sum::<u64>().into() {
+            // Any earlier attempt at the same terms spends notes that the wallet lacks.
+            self.finish_operation(context, nullifier, Err(ApiError::new(code, message)));
+        } else {
+            self.refuse_operation(context, nullifier, code, message.to_owned());
+        }
     }
 
     pub fn handle_proof(
@@ -199,34 +204,7 @@ impl Payments {
             let issuer = payment.body.payouts[0].owner;
             operation.issuer_call = Some(PendingIssuerCall::start(context, issuer, Some(payment)));
         } else {
-            let split = operation.is_pool_split().then(|| payment.body.clone());
-            let digest = context.submit(&Submission::Payment(payment));
-            self.unstored_splits.extend(split.map(|split| (digest, split)));
-        }
-    }
-
-    /// Makes the outputs of a stored split available, since the ledger will almost always execute it before
-    /// anything that is signed from now on.
-    pub fn handle_submission(&mut self, context: &mut Context, digest: &Digest, outcome: &SubmissionOutcome) {
-        let Some(split) = self.unstored_splits.remove(digest) else { return };
-        let nullifier = split.compute_nullifier(context.configuration.get_network_id());
-        match (outcome, self.operations.get(&nullifier).map(|operation| &operation.request)) {
-            (
-                SubmissionOutcome::Stored,
-                Some(PaymentRequest { account, purpose: Purpose::PoolSplit { inputs, .. }, .. }),
-            ) => {
-                let viewing_key = context.accounts[*account].keys.viewing_key.clone();
-                context.accounts.update_funds(*account).add_split(
-                    nullifier,
-                    inputs,
-                    &split.payouts[0],
-                    &viewing_key,
-                );
-            }
-            (SubmissionOutcome::Invalid { reason }, Some(_)) => {
-                tracing::warn!("the ledger refused a split: {reason}");
-            }
-            _ => {}
+            context.submit(&Submission::Payment(payment));
         }
     }
 
@@ -291,7 +269,6 @@ impl Payments {
             return;
         }
         let code = match refusal {
-            Refusal::InputSpent if self.wait_for_split(context, nullifier) => return,
             Refusal::InputSpent | Refusal::Expired => return self.retry_operation(context, nullifier),
             // The next attempt starts when this one expires, by when part of the budget has returned.
             Refusal::PaymentBudgetExceeded if !self.operations[nullifier].is_pool_split() => {
@@ -378,29 +355,6 @@ impl Payments {
         self.operations.insert(nullifier, operation);
     }
 
-    /// Defers a refused payment until the split of its pool ends, and returns whether there is one. The ledger can
-    /// order a stored split late, and every attempt at its outputs fails until then.
-    fn wait_for_split(&mut self, context: &mut Context, nullifier: &Nullifier) -> bool {
-        let PaymentRequest { account, purpose: Purpose::Payment { asset, .. }, .. } =
-            self.operations[nullifier].request
-        else {
-            return false;
-        };
-        let Some(split) = self.operations.values_mut().find(|other| {
-            other.request.account == account
-                && matches!(other.request.purpose, Purpose::PoolSplit { asset: split_asset, .. } if split_asset == asset)
-        }) else {
-            return false;
-        };
-        split.waiting_payments.push(*nullifier);
-        context.accounts.update_allocator(account).release(Holder::Payment(*nullifier));
-        self.operations.entry(*nullifier).and_modify(|payment| {
-            payment.attempt = None;
-            payment.attempt_count -= 1;
-        });
-        true
-    }
-
     /// Starts the next attempt of an operation that has no live one.
     fn retry_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
@@ -409,7 +363,7 @@ impl Payments {
         operation.attempt_count += 1;
         context.accounts.update_allocator(operation.request.account).release(Holder::Payment(*nullifier));
         match operation.request.purpose {
-            Purpose::PoolSplit { .. } => {
+            Purpose::PoolSplit(_) => {
                 let error = ApiError::new(ErrorCode::Refused, "the ledger did not apply the split");
                 self.finish_operation(context, nullifier, Err(error));
             }
@@ -441,7 +395,7 @@ impl Payments {
         let Purpose::Payment { asset, ref amounts, .. } = request.purpose else { return };
         let needs = [Need::new(asset, amounts.iter().sum())];
         let allocator = context.accounts.update_allocator(request.account);
-        if allocator.request(context.now_ms, Holder::Payment(*nullifier), &needs).is_err() {
+        if allocator.request(Holder::Payment(*nullifier), &needs).is_err() {
             self.handle_insufficient(context, nullifier);
         }
     }
@@ -471,17 +425,16 @@ impl Payments {
     ) {
         let Some(operation) = self.operations.remove(nullifier) else { return };
         self.operation_shares.remove_item(operation.request.account);
-        let funds = context.accounts.update_funds(operation.request.account);
+        let allocator = context.accounts.update_allocator(operation.request.account);
         match operation.request.purpose {
-            Purpose::PoolSplit { asset, .. } => funds.finish_split(nullifier, asset),
-            _ => funds.allocator.release(Holder::Payment(*nullifier)),
+            Purpose::PoolSplit(id) => allocator.cancel_split(id),
+            _ => allocator.release(Holder::Payment(*nullifier)),
         }
         for caller in operation.callers {
             self.refused_calls.extend(result.clone().err().map(|error| (caller, *nullifier, error)));
             context.send_reply(caller, result.clone());
         }
         self.refused_calls.drain(..self.refused_calls.len().saturating_sub(MAX_OPERATIONS));
-        operation.waiting_payments.iter().for_each(|payment| self.retry_operation(context, payment));
     }
 }
 

@@ -12,7 +12,7 @@ use vireo_prover::{
     PaymentDraft, PayoutDraft, Remittance, check_payment_reference, create_payment_with_remittance,
 };
 use vireo_runtime::Priority;
-use vireo_wallet::GroupId;
+use vireo_wallet::{GroupId, SplitId};
 
 use super::{applied::PaymentRequest, issuer_call::PendingIssuerCall};
 use crate::{
@@ -34,10 +34,7 @@ pub(super) enum Purpose {
         amounts: Vec<u64>,
     },
     /// A split that the allocator has asked for. It has one attempt.
-    PoolSplit {
-        asset: AssetId,
-        inputs: Vec<GroupId>,
-    },
+    PoolSplit(SplitId),
     BondWithdrawal(u64),
 }
 
@@ -61,18 +58,16 @@ pub(super) struct Operation {
     pub issuer_call: Option<PendingIssuerCall>,
     /// The reply once no attempt of an earlier process can apply.
     pub refusal: Option<ApiError>,
-    /// The payments that this pool split must precede, because they may spend its outputs.
-    pub waiting_payments: Vec<Nullifier>,
 }
 
 impl Operation {
     pub fn new(request: PaymentRequest, tag: Digest) -> Self {
-        let (callers, attempt, issuer_call, refusal, waiting_payments) = Default::default();
-        Self { request, tag, callers, attempt_count: 0, attempt, issuer_call, refusal, waiting_payments }
+        let (callers, attempt, issuer_call, refusal) = Default::default();
+        Self { request, tag, callers, attempt_count: 0, attempt, issuer_call, refusal }
     }
 
     pub fn is_pool_split(&self) -> bool {
-        matches!(self.request.purpose, Purpose::PoolSplit { .. })
+        matches!(self.request.purpose, Purpose::PoolSplit(_))
     }
 
     pub fn compute_nullifier(&self, context: &Context) -> Nullifier {
@@ -117,7 +112,7 @@ impl Operation {
             id: self.request.id.clone(),
             reference: self.request.reference.clone(),
         });
-        // Orders and quotes wait for the notes of a split.
+        // Orders and awards wait for the notes of a split.
         context.effects.spawn_job(if is_split { Priority::Urgent } else { Priority::Normal }, move || {
             Completion(Completed::Proved {
                 nullifier,
