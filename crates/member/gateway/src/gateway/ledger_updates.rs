@@ -90,7 +90,6 @@ impl GatewayCore {
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {
                     self.orders.handle_submission(self.context.now_ms, &digest, &outcome);
-                    self.payments.handle_submission(&mut self.context, &digest, &outcome);
                     self.watcher.handle_submission(&mut self.context, &digest, outcome);
                 }
                 LedgerUpdate::Read { request_id, result } => {
