@@ -34,6 +34,9 @@ pub const CHALLENGER: &str = "challenger";
 
 pub const YEN_FX_ID: &str = "USDJPY";
 pub const ASSETS: [&str; 4] = ["USD", "EUR", "JPY", BOND_ID];
+/// Members hold less of it than the orders in [`SCARCE_FX_ID`] need.
+pub const SCARCE_ASSET: &str = "GBP";
+pub const SCARCE_FX_ID: &str = "GBPUSD";
 pub const COLLAR_PERCENT: u64 = 20;
 
 pub struct Listing {
@@ -44,10 +47,11 @@ pub struct Listing {
     pub reference_price: u64,
 }
 
-const LISTINGS: [Listing; 3] = [
+const LISTINGS: [Listing; 4] = [
     Listing { instrument: BOND_ID, currency: "USD", reference_price: 1_000_000_000_000 },
     Listing { instrument: FX_ID, currency: "USD", reference_price: 1_080_000_000_000 },
     Listing { instrument: YEN_FX_ID, currency: "JPY", reference_price: 1_500_000_000_000 },
+    Listing { instrument: SCARCE_FX_ID, currency: "USD", reference_price: 1_250_000_000_000 },
 ];
 
 pub struct ListedCurrency {
@@ -58,8 +62,9 @@ pub struct ListedCurrency {
     pub scaled_value: u64,
 }
 
-pub const CURRENCIES: [ListedCurrency; 3] = [
+pub const CURRENCIES: [ListedCurrency; 4] = [
     ListedCurrency { code: "EUR", minor_unit_count: 100, scaled_value: 1_080_000_000_000 },
+    ListedCurrency { code: SCARCE_ASSET, minor_unit_count: 100, scaled_value: 1_250_000_000_000 },
     ListedCurrency { code: "JPY", minor_unit_count: 1, scaled_value: 6_666_666_667 },
     ListedCurrency { code: "USD", minor_unit_count: 100, scaled_value: 1_000_000_000_000 },
 ];
@@ -130,11 +135,13 @@ fn create_market() -> MarketSpec {
         gateway: derive_test_key(GATEWAYS[0]),
         is_suspended: false,
     });
-    market.instruments.push(Instrument {
-        id: parse_literal(YEN_FX_ID),
-        currency: parse_literal("JPY"),
-        kind: InstrumentKind::Fx { base_currency: parse_literal("USD") },
-    });
+    for (id, base_currency) in [(YEN_FX_ID, "USD"), (SCARCE_FX_ID, SCARCE_ASSET)] {
+        market.instruments.push(Instrument {
+            id: parse_literal(id),
+            currency: parse_literal(get_listing(id).currency),
+            kind: InstrumentKind::Fx { base_currency: parse_literal(base_currency) },
+        });
+    }
     let collar_percent = Collar::from_percent(COLLAR_PERCENT);
     for Listing { instrument, reference_price: encoded_price, .. } in LISTINGS {
         market

@@ -39,8 +39,14 @@ pub enum ByzantineBehavior {
     IncompleteRead,
     /// A node alters the records, counts or header of an answer, and confirms only false answers of others.
     ForgedRead,
-    /// A coordinator proposes an auction without its best quote, and ignores the rejections.
+    /// A coordinator ignores the best quote, and so reports its dealer as overdue.
     HiddenBestQuote,
+    /// Two members report the best dealer as overdue, silent and short of funds, and withdraw no report.
+    FalseReport,
+    /// Two members award every quote as it arrives, which locks the losers' notes.
+    AwardedLoser,
+    /// A coordinator sends its proposals up to seconds late, when the dealers' holds may have ended.
+    LateProposal,
     /// A coordinator gives its certificate to only some parties, and the faulty nodes never serve it or defend with it.
     WithheldCertificate,
     BadProof,
@@ -61,6 +67,17 @@ pub enum ByzantineBehavior {
     ExpiredQuote,
     /// A dealer quotes far from the reference price, on an order without a limit or on one line of a package.
     OffMarketPrice,
+    /// A dealer quotes up to seconds after the quote timeout, by when its rivals' quotes may have expired.
+    LateResponse,
+    /// A dealer signs a shortfall for every award.
+    RefusedAward,
+    IgnoredAward,
+    /// A dealer ignores its award, and declines to every other member.
+    Equivocation,
+    /// A dealer funds its award at a worse price, or with a near expiry.
+    InvalidFunding,
+    /// A client cancels, or waives some dealers, at about the time of the award or of the quote timeout.
+    RacedWaiver,
     /// A challenger challenges correct claims.
     FrivolousChallenge,
 }
@@ -154,7 +171,23 @@ impl Plan {
         if rng.random_bool(0.3) {
             plan.add_disk_faults(rng);
         }
+        plan.add_award_lies(&mut create_rng(seed, "awards"));
         plan
+    }
+
+    /// Gives the members and the decision nodes that already lie further lies.
+    fn add_award_lies(&mut self, rng: &mut ChaCha8Rng) {
+        use ByzantineBehavior::*;
+        if self.has_lying_members() {
+            let lies = [LateResponse, RefusedAward, IgnoredAward, Equivocation, InvalidFunding];
+            self.behaviors.extend(select_behaviors(rng, &lies, 0.2));
+            self.behaviors.extend(select_behaviors(rng, &[RacedWaiver], 0.4));
+        }
+        for (venue, behaviors) in self.venue_behaviors.iter_mut().enumerate() {
+            if self.lying_nodes.iter().any(|node| node.starts_with(&format!("decision-{venue}-"))) {
+                behaviors.extend(select_behaviors(rng, &[FalseReport, AwardedLoser, LateProposal], 0.35));
+            }
+        }
     }
 
     pub fn has_lying_members(&self) -> bool {

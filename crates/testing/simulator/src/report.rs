@@ -80,6 +80,11 @@ pub enum Counter {
     EndedOrders,
     /// Quotes that their dealers were told are lost, late or expired.
     EndedQuotes,
+    /// Orders whose client had sold what they needed.
+    UnfundedOrders,
+    /// Those of correct dealers.
+    Shortfalls,
+    Waivers,
     Cancellations,
     KillSwitches,
     /// Gateways and issuers that returned with an earlier copy of their disk.

@@ -29,6 +29,9 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         IncompleteRead,
         ForgedRead,
         HiddenBestQuote,
+        FalseReport,
+        AwardedLoser,
+        LateProposal,
         WithheldCertificate,
         BadProof,
         LeaderOnlySubmission,
@@ -40,6 +43,12 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         LateNote,
         ExpiredQuote,
         OffMarketPrice,
+        LateResponse,
+        RefusedAward,
+        IgnoredAward,
+        Equivocation,
+        InvalidFunding,
+        RacedWaiver,
         FrivolousChallenge,
     ];
     let faults = [Pause, Crash, Wipe, Rollback, Partition, SettlementPartition, LossyNetwork];
@@ -53,6 +62,9 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         SpentInputRefusals,
         EndedOrders,
         EndedQuotes,
+        UnfundedOrders,
+        Shortfalls,
+        Waivers,
         Cancellations,
         KillSwitches,
         RestoredDisks,
@@ -83,7 +95,6 @@ fn reproduce_a_run_from_its_seed() {
 
 /// The best dealer's gateway returns on an older disk, and restarts 3.5 s later, while a short-lived order is open.
 #[test]
-#[should_panic(expected = "dealer-1 won order-3-5, expected Some(\"dealer-2\")")]
 fn keep_the_best_quote_for_a_short_lived_order_across_a_restart_that_follows_a_disk_loss() {
     check_report(&run_seed(305_835));
 }

@@ -1,23 +1,30 @@
 //! Builds a valid instruction batch for quotes that lost their auctions.
 
 use anyhow::Result;
-use vireo_crypto::{Relation, Secret};
+use vireo_crypto::{PublicKey, Relation, Secret, Signature};
 use vireo_instruction::{
     KeyShare,
     signing::{NonceGenerator, sign_with_key_shares},
 };
-use vireo_market::Auction;
+use vireo_market::{Auction, CompleteAuction, QuoteFunding, Response};
 use vireo_protocol::{Backing, Configuration, EncodedSubmission, Instruction, Submission, VenueId};
-use vireo_prover::{BatchDraft, DerivedTrade, derive_trade};
+use vireo_prover::{BatchDraft, DerivedTrade};
 
-/// Returns the trade of the second-best quote, if the order allows a claim and that quote is within its limits.
-pub(super) fn derive_losing_trade(mut auction: Auction) -> Option<DerivedTrade> {
+/// Gives the winner a false shortfall, and returns the runner-up, if the order allows a claim and has one.
+pub(super) fn skip_winner(auction: &mut Auction) -> Option<PublicKey> {
     if !auction.order.get_authorization().is_claim_allowed {
         return None;
     }
     let winner = auction.select_winner().ok()?.winner.quote.authorization.body.dealer;
-    auction.responses.retain(|response| *response.get_dealer() != winner);
-    derive_trade(&auction).ok()
+    set_funding(auction, &winner, QuoteFunding::Shortfall(Signature([0; 64])));
+    Some(CompleteAuction::new(auction)?.find_best_quote()?.dealer)
+}
+
+pub(super) fn set_funding(auction: &mut Auction, dealer: &PublicKey, funding: QuoteFunding) {
+    let response = auction.responses.iter_mut().find(|response| response.get_dealer() == dealer);
+    if let Some(Response::Quote(_, slot)) = response {
+        *slot = Some(funding);
+    }
 }
 
 pub(super) fn create_claim_draft(

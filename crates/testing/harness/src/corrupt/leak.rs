@@ -1,57 +1,118 @@
-//! A production decision core that discloses its proposals to the forger.
+//! A production decision core that awards the runners-up of its proposals, and discloses their fundings to the forger.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
-use vireo_crypto::PublicKey;
-use vireo_decision::{DecisionCore, peer::PeerMessage};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_decision::{
+    DecisionCore,
+    peer::{PeerMessage, Proposal},
+};
+use vireo_market::{
+    Auction, Market,
+    messages::{Award, ToMember, ToVenue},
+};
 use vireo_market_sync::{MarketFollower, UpdatesFile};
 use vireo_metrics::Report;
-use vireo_protocol::{Header, wire::Outbox};
+use vireo_protocol::{
+    Configuration, Header,
+    wire::{Envelope, Outbox},
+};
 use vireo_runtime::{Core, Effects, Input, NodeConfig, NodeContext, run_node};
 
-use super::{CORRUPT_MEMBER_INDEXES, ForgerConfig};
+use super::{
+    CORRUPT_MEMBER_INDEXES, ForgerConfig,
+    forgery::{set_funding, skip_winner},
+};
 use crate::faults::CounterFile;
+
+/// How long an award counts towards the target, which is about the time until the forger has recorded its claim.
+const AWARD_LIFETIME_MS: u64 = 500;
 
 struct LeakingCore<C> {
     honest_core: C,
-    forger_key: PublicKey,
+    configuration: Arc<Configuration>,
+    market: Arc<Market>,
+    forger: ForgerConfig,
     target_count: CounterFile,
-    /// A coordinator sends one proposal to several members, and its batch ids increase.
-    last_batch_id: Option<u64>,
+    /// The number of the forger's accepted claims, as last read.
+    accepted_count: usize,
+    /// By order digest and runner-up, the time of each recent award, and its auction until it is funded.
+    awards: BTreeMap<(Digest, PublicKey), (u64, Option<Auction>)>,
 }
 
-/// Runs a decision node that sends the forger a copy of each auction that it coordinates, until SIGTERM.
+/// Runs a decision node that supplies the forger until it has reached its target count, until SIGTERM.
 pub(crate) fn run_leaking_node(config: &NodeConfig, forger: &ForgerConfig) -> Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
     let gateways: Vec<_> = market.members.iter().map(|member| member.gateway).collect();
     run_node(config, gateways, |NodeContext { configuration, signing_key, seed, entries, .. }| {
-        let forger_key =
-            configuration.venues[usize::from(forger.venue)].instruction_nodes[CORRUPT_MEMBER_INDEXES[0]];
         let own_key = signing_key.get_public_key();
-        let core = DecisionCore::new(configuration, market.clone(), signing_key, &seed, entries)?;
+        let core = DecisionCore::new(configuration.clone(), market.clone(), signing_key, &seed, entries)?;
         Ok(LeakingCore {
-            honest_core: MarketFollower::new(core, market, store, own_key, &seed),
-            forger_key,
+            honest_core: MarketFollower::new(core, market.clone(), store, own_key, &seed),
+            configuration,
+            market,
+            forger: forger.clone(),
             target_count: CounterFile::open(&forger.target_count_file)?,
-            last_batch_id: None,
+            accepted_count: 0,
+            awards: BTreeMap::new(),
         })
     })
 }
 
 impl<C> LeakingCore<C> {
-    fn leak_proposals(&mut self, outbox: &mut Outbox) {
-        if self.target_count.read_value() == 0 {
+    /// Each award without a trade counts against this node, so it gives no more than the target needs.
+    fn award_runners_up(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let target_count = self.target_count.read_value() as usize;
+        if self.accepted_count >= target_count {
             return;
         }
-        for index in 0..outbox.envelopes.len() {
-            if let Ok(PeerMessage::Proposal(proposal)) = outbox.envelopes[index].decode()
-                && Some(proposal.batch_id) > self.last_batch_id
+        // A coordinator sends one proposal to several members.
+        let proposals: BTreeMap<_, _> = (outbox.envelopes.iter())
+            .filter_map(|envelope| match envelope.decode() {
+                Ok(PeerMessage::Proposal(proposal)) => Some((proposal.batch_id, proposal.auctions)),
+                _ => None,
+            })
+            .collect();
+        if proposals.is_empty() {
+            return;
+        }
+        self.accepted_count = self.forger.read_claims().expect("cannot read claims_file").len();
+        self.awards.retain(|_, (award_ms, _)| now_ms < *award_ms + AWARD_LIFETIME_MS);
+        for mut auction in proposals.into_values().flatten().map(Arc::unwrap_or_clone) {
+            if self.accepted_count + self.awards.len() < target_count
+                && let Some(dealer) = skip_winner(&mut auction)
+                && let Some(member) = self.market.get_member_by_account(&dealer)
             {
-                self.last_batch_id = Some(proposal.batch_id);
-                outbox.send(self.forger_key, &PeerMessage::Proposal(proposal));
+                let order_digest =
+                    auction.order.get_authorization().compute_digest(self.configuration.get_network_id());
+                outbox.send(
+                    member.gateway,
+                    &ToMember::Awards(vec![Award { order_digest, dealer, resent: None }]),
+                );
+                self.awards.insert((order_digest, dealer), (now_ms, Some(auction)));
             }
+        }
+    }
+
+    fn leak_fundings(&mut self, envelope: &Envelope, outbox: &mut Outbox) {
+        let Some(Ok(ToVenue::Fundings(fundings))) = (!self.awards.is_empty()).then(|| envelope.decode())
+        else {
+            return;
+        };
+        let fund_auction = |(order_digest, dealer, funding)| {
+            let mut auction = self.awards.get_mut(&(order_digest, dealer))?.1.take()?;
+            set_funding(&mut auction, &dealer, funding);
+            Some(Arc::new(auction))
+        };
+        let auctions: Vec<_> = fundings.into_iter().filter_map(fund_auction).collect();
+        if !auctions.is_empty() {
+            let quorum = &self.configuration.venues[usize::from(self.forger.venue)].instruction_nodes;
+            outbox.send(
+                quorum[CORRUPT_MEMBER_INDEXES[0]],
+                &PeerMessage::Proposal(Proposal { auctions, ..Proposal::default() }),
+            );
         }
     }
 }
@@ -65,12 +126,15 @@ impl<C: Core> Core for LeakingCore<C> {
         input: Input<C::Completion>,
         effects: &mut Effects<C::Completion>,
     ) {
+        if let Input::Message(envelope) = &input {
+            self.leak_fundings(envelope, &mut effects.outbox);
+        }
         self.honest_core.handle_input(now_ms, input, effects);
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<C::Completion>) {
         self.honest_core.advance(now_ms, effects);
-        self.leak_proposals(&mut effects.outbox);
+        self.award_runners_up(now_ms, &mut effects.outbox);
     }
 
     fn get_next_deadline_ms(&self) -> Option<u64> {

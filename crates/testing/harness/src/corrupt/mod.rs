@@ -1,11 +1,12 @@
 //! Three colluding instruction members that claim trades at losing quotes.
 //!
 //! Two of them give their key shares to the third, which runs the production core and beside it a forger. The forger
-//! drops the winner from an auction, and proves and signs the runner-up's trade. That instruction is valid,
+//! proves and signs the trade of an auction's runner-up. That instruction is valid,
 //! since both owners signed it, so the ledger accepts it if it arrives before the honest one. Only a challenge can
 //! stop it: no decision certificate covers it, so nobody can defend it.
 //!
-//! No instruction member receives a losing quote, so the auction's coordinator discloses it.
+//! A losing quote has no funding and reaches no instruction member, so the auction's coordinator awards it too, and
+//! discloses it.
 
 mod forgery;
 mod leak;

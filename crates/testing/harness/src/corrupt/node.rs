@@ -13,11 +13,12 @@ use vireo_protocol::{
     rpc::Cursor,
     wire::{Channel, Envelope},
 };
+use vireo_prover::derive_trade;
 use vireo_runtime::{Core, Effects, Input, NodeConfig, Priority, run_node};
 
 use super::{
     FalseClaim, ForgerConfig,
-    forgery::{create_claim_draft, derive_losing_trade, prove_and_sign},
+    forgery::{create_claim_draft, prove_and_sign},
 };
 use crate::faults::CounterFile;
 
@@ -82,14 +83,13 @@ impl ForgingCore {
             return;
         };
         let mut value_count = 0;
-        let trades: Vec<_> =
-            (proposal.auctions.into_iter().map(Arc::unwrap_or_clone).filter_map(derive_losing_trade))
-                .take(missing_count.min(MAX_CLAIMS_PER_BATCH))
-                .take_while(|derived| {
-                    value_count += derived.trade.count_proved_values();
-                    value_count <= MAX_PROVED_VALUES
-                })
-                .collect();
+        let trades: Vec<_> = (proposal.auctions.iter().filter_map(|auction| derive_trade(auction).ok()))
+            .take(missing_count.min(MAX_CLAIMS_PER_BATCH))
+            .take_while(|derived| {
+                value_count += derived.trade.count_proved_values();
+                value_count <= MAX_PROVED_VALUES
+            })
+            .collect();
         let Some(expiry_ms) = trades.iter().map(|derived| derived.trade.order.body.expiry_ms).max() else {
             return;
         };

@@ -1,12 +1,12 @@
 //! The lies of a corrupt instruction quorum, and of a wholly corrupt venue. Both are beyond the fault bounds.
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{Blinding, Opening, Secret};
+use vireo_crypto::{Blinding, Opening, Secret, Signature};
 use vireo_instruction::{
     VerifiedBatch,
     signing::{NonceGenerator, sign_with_key_shares},
 };
-use vireo_market::{Auction, Response};
+use vireo_market::{Auction, QuoteFunding, Response};
 use vireo_protocol::{Mode, Side, Submission, VenueId};
 use vireo_prover::{
     BatchDraft, CertifiedBatch, DerivedTrade, InstructionDraft, derive_trade, testing::TestNetwork,
@@ -17,14 +17,27 @@ use crate::{ByzantineBehavior, directory::DIRECTORY};
 
 const TRIPLES: [[usize; 3]; 2] = [[0, 1, 2], [4, 5, 6]];
 
-/// Returns the auction without its winner.
-fn remove_winner(auction: &Auction) -> Option<Auction> {
-    let winner = auction.select_winner().ok()?.winner.quote.authorization.body.dealer;
-    let responses = auction.responses.iter().filter(|response| *response.get_dealer() != winner);
-    Some(Auction { order: auction.order.clone(), responses: responses.cloned().collect() })
-}
-
 impl Adversary {
+    /// Returns the auction with a false shortfall of its winner, and with the fundings that the losers have sent.
+    fn skip_winner(&self, auction: &Auction) -> Option<Auction> {
+        let winner = auction.select_winner().ok()?.winner.quote.authorization.body.dealer;
+        let order_digest =
+            auction.order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
+        let mut auction = auction.clone();
+        for response in &mut auction.responses {
+            match response {
+                Response::Quote(quote, funding) if quote.dealer == winner => {
+                    *funding = Some(QuoteFunding::Shortfall(Signature([0; 64])))
+                }
+                Response::Quote(quote, funding @ None) => {
+                    *funding = self.fundings.get(&(order_digest, quote.dealer)).cloned()
+                }
+                _ => {}
+            }
+        }
+        Some(auction)
+    }
+
     pub(super) fn misuse_batch(&mut self, batch: &CertifiedBatch) {
         let auctions = self.proposed_auctions.list_auctions(batch);
         let (venue, index) = (batch.certificate.venue, self.rng.random_range(0..auctions.len()));
@@ -97,7 +110,7 @@ impl Adversary {
 
     fn submit_false_claim(&mut self, venue: VenueId, auction: &Auction) {
         let auction =
-            remove_winner(auction).filter(|auction| auction.order.get_authorization().is_claim_allowed);
+            self.skip_winner(auction).filter(|auction| auction.order.get_authorization().is_claim_allowed);
         let Some(mut derived) = auction.and_then(|auction| derive_trade(&auction).ok()) else { return };
         if self.rng.random() {
             derived.trade.client_memo.0.fill(0);
@@ -112,7 +125,7 @@ impl Adversary {
         match kind {
             0 => {
                 // The venue ignores the limits, and selects the second quote.
-                let Some(remaining) = remove_winner(&auction) else { return };
+                let Some(remaining) = self.skip_winner(&auction) else { return };
                 auction = remaining;
                 for (limit, line) in
                     auction.order.terms.limits.iter_mut().zip(&auction.order.request.authorization.body.lines)
@@ -122,8 +135,9 @@ impl Adversary {
             }
             1 => auction.order.request.terms.lines[0].quantity *= 2,
             2 => auction.responses.iter_mut().for_each(|response| {
-                if let Response::Quote(quote) = response {
-                    quote.terms.prices[0] += 1;
+                if let Response::Quote(quote, Some(QuoteFunding::Funded(funded))) = response {
+                    quote.prices[0] += 1;
+                    funded.terms.prices[0] += 1;
                 }
             }),
             _ => {}

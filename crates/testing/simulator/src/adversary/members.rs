@@ -1,18 +1,18 @@
-//! A client and a dealer that spend a note twice, name notes that do not exist, or sign expired quotes.
+//! The notes of the lying members, which they spend twice or which do not exist, and the lying client's orders.
 
 use rand::{CryptoRng, RngExt, seq::IteratorRandom};
 use vireo_crypto::{Digest, Opening, PublicKey};
 use vireo_gateway::api::NewOrder;
 use vireo_market::{
-    Order, Request, Response,
-    messages::{ToMember, ToVenue, get_coordinator_index},
+    CANCELLATION_MASK, Order, Waiver,
+    messages::{ToVenue, get_coordinator_index},
 };
 use vireo_protocol::{
     InputNote, Mode, Payment, PaymentEffects, PaymentKind, Submission, VenueId, wire::Envelope,
 };
 use vireo_prover::{
     DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order_with_salt, create_payment,
-    create_quote, open_payout_memo,
+    open_payout_memo,
 };
 
 use super::{Adversary, list_submission_messages};
@@ -99,7 +99,7 @@ impl Adversary {
     }
 
     /// Returns the member's whole deposit, spent or not, or else notes that exist only later or never.
-    fn create_funding(&mut self, member: &str) -> Funding {
+    pub(super) fn create_funding(&mut self, member: &str) -> Funding {
         let behaviors = [
             ByzantineBehavior::DoubleSpend,
             ByzantineBehavior::DoubleSpend,
@@ -161,46 +161,27 @@ impl Adversary {
         notes
     }
 
-    fn send_later(&mut self, delay_ms: u64, messages: impl IntoIterator<Item = (PublicKey, Envelope)>) {
+    pub(super) fn send_later(
+        &mut self,
+        delay_ms: u64,
+        messages: impl IntoIterator<Item = (PublicKey, Envelope)>,
+    ) {
         self.delayed_messages.entry(self.recorder.get_time_ms() + delay_ms).or_default().extend(messages);
     }
 
-    fn select_quote_expiry_ms(&mut self) -> u64 {
-        if !self.plan.behaviors.contains(&ByzantineBehavior::ExpiredQuote) {
-            return self.get_expiry_ms();
-        }
-        self.recorder.record_behavior(ByzantineBehavior::ExpiredQuote);
-        self.oracle.borrow().get_header().ledger_time_ms.saturating_add_signed(self.quote_lifetime_ms)
-    }
-
-    pub(super) fn answer_requests(&mut self, envelope: &Envelope) {
-        if let Ok(ToMember::Requests(requests)) = envelope.decode() {
-            requests.iter().for_each(|(_, request)| self.answer_request(envelope.peer, request));
-        }
-    }
-
-    fn answer_request(&mut self, node: PublicKey, request: &Request) {
-        let order_digest =
-            request.authorization.body.compute_digest(DIRECTORY.configuration.get_network_id());
-        if !self.responses.contains_key(&order_digest) {
-            let planned = &self.workload.orders[&request.terms.reference];
-            if planned.has_off_market_quote {
-                self.recorder.record_behavior(ByzantineBehavior::OffMarketPrice);
-            }
-            let prices = planned.get_prices(LYING_DEALER).expect("the dealer is named").clone();
-            let (funding, expiry_ms) = (self.create_funding(LYING_DEALER), self.select_quote_expiry_ms());
-            let quote = create_quote(
-                get_keys(LYING_DEALER),
-                &order_digest,
-                prices,
-                funding,
-                expiry_ms,
-                &mut self.rng,
-            );
-            self.responses.insert(order_digest, Response::Quote(quote));
-        }
-        let message = ToVenue::Responses(vec![(order_digest, self.responses[&order_digest].clone())]);
-        self.outgoing.push((get_member(LYING_DEALER).gateway, Envelope::new(node, &message)));
+    fn race_waiver(&mut self, coordinator: PublicKey, order: &Order) {
+        self.recorder.record_behavior(ByzantineBehavior::RacedWaiver);
+        let order_digest = order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
+        let dealers = if self.rng.random() {
+            CANCELLATION_MASK
+        } else {
+            self.rng.random_range(1..1 << order.terms.dealers.len())
+        };
+        let waiver = Waiver::sign(&get_keys(LYING_CLIENT).signing_key, order_digest, dealers);
+        let delay_ms = self.rng.random_range(0..150)
+            + if self.rng.random_bool(0.7) { 0 } else { DIRECTORY.market.quote_timeout_ms };
+        let envelope = Envelope::new(coordinator, &ToVenue::Waivers(vec![waiver]));
+        self.send_later(delay_ms, [(get_member(LYING_CLIENT).gateway, envelope)]);
     }
 
     /// Sends the lying client's orders to alternate venues, and at times a transfer, all at once.
@@ -216,6 +197,9 @@ impl Adversary {
             let order = sign_order(LYING_CLIENT, order, venues, funding, ledger_time_ms, &mut self.rng);
             let coordinator =
                 configuration.venues[usize::from(venue)].decision_nodes[get_coordinator_index(venue)];
+            if self.plan.behaviors.contains(&ByzantineBehavior::RacedWaiver) {
+                self.race_waiver(coordinator, &order);
+            }
             let message = ToVenue::Orders { round: 0, orders: vec![order.into()] };
             self.outgoing.push((gateway, Envelope::new(coordinator, &message)));
             for delay_ms in REPETITION_DELAYS_MS.into_iter().filter(|_| has_late_notes) {

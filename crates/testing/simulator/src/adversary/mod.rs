@@ -3,6 +3,7 @@
 //! A lying venue node is a production core whose messages the adversary drops or alters. The lying members, the
 //! challenger and a corrupt quorum have no core: the adversary signs with their keys.
 
+mod dealer;
 mod forgery;
 mod members;
 mod venue_nodes;
@@ -14,7 +15,7 @@ use std::{
 
 use rand::{RngExt, rngs::ChaCha8Rng, seq::IndexedRandom};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::Response;
+use vireo_market::QuoteFunding;
 use vireo_protocol::{
     ChallengeBatch, EncodedSubmission, Event, Nullifier, Signed, Submission, VenueId,
     rpc::LedgerRequest,
@@ -22,9 +23,9 @@ use vireo_protocol::{
 };
 use vireo_prover::{CertifiedBatch, testing::ProposedAuctions};
 
-use self::members::OwnedNote;
 #[cfg(test)]
 pub use self::members::sign_order;
+use self::{dealer::QuotedAttempt, members::OwnedNote};
 use crate::{
     ByzantineBehavior, Plan,
     directory::{CHALLENGER, DIRECTORY, get_key, get_keys},
@@ -59,13 +60,18 @@ pub struct Adversary {
     block_count: usize,
     /// The lying members' deposits, by account.
     notes: BTreeMap<PublicKey, Vec<OwnedNote>>,
-    /// The lying dealer's answer to each order digest.
-    responses: BTreeMap<Digest, Response>,
+    /// By order digest.
+    quoted_attempts: BTreeMap<Digest, QuotedAttempt>,
+    next_heartbeat_ms: u64,
+    /// What the dealers have answered to awards, by order digest and dealer.
+    fundings: BTreeMap<(Digest, PublicKey), QuoteFunding>,
+    /// The recipient and the digest of each proposal that was held back once.
+    delayed_proposals: BTreeSet<(PublicKey, Digest)>,
     /// The expiry of an expired quote, relative to the latest block. The longest can win, and then expire in a slow view.
     quote_lifetime_ms: i64,
     /// When the lying client sends its orders.
     lying_order_time_ms: Option<u64>,
-    /// What the lying members send later, by time.
+    /// What the lying members and nodes send later, by time.
     delayed_messages: BTreeMap<u64, Vec<(PublicKey, Envelope)>>,
     /// The claims to challenge, by time.
     challenges: BTreeMap<u64, Vec<Nullifier>>,
@@ -95,8 +101,11 @@ impl Adversary {
             captured_batches: Vec::new(),
             block_count: 0,
             notes: BTreeMap::new(),
-            responses: BTreeMap::new(),
-            quote_lifetime_ms: *[-5_000, 0, 200, 1_500].choose(&mut rng).expect("it is not empty"),
+            quoted_attempts: BTreeMap::new(),
+            next_heartbeat_ms: 0,
+            fundings: BTreeMap::new(),
+            delayed_proposals: BTreeSet::new(),
+            quote_lifetime_ms: *[-5_000, 0, 200, 1_500, 2_200].choose(&mut rng).expect("it is not empty"),
             lying_order_time_ms: None,
             delayed_messages: BTreeMap::new(),
             challenges: BTreeMap::new(),
@@ -118,7 +127,8 @@ impl Adversary {
             .iter()
             .flat_map(|block| &block.records)
             .for_each(|record| self.handle_event(now_ms, &record.event));
-        requests.iter().for_each(|envelope| self.answer_requests(envelope));
+        requests.iter().for_each(|envelope| self.handle_dealer_message(envelope));
+        self.send_heartbeats(now_ms);
         if self.lying_order_time_ms.take_if(|time_ms| *time_ms <= now_ms).is_some() {
             self.send_lying_orders();
         }

@@ -1,8 +1,13 @@
 //! The lies of two decision members, the coordinator among them, and of two instruction members.
 
+use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_decision::peer::{PeerMessage, RejectReason};
-use vireo_market::messages::{ToMember, ToVenue};
+use vireo_decision::peer::PeerMessage;
+use vireo_market::{
+    Order, Response,
+    messages::{Award, OverdueReport, SilentDealer, ToMember, ToVenue, get_coordinator_index},
+    timing::UNCERTIFIED_HOLD_MS,
+};
 use vireo_protocol::{
     EncodedSubmission, Submission, VenueId,
     rpc::LedgerRequest,
@@ -13,7 +18,7 @@ use vireo_prover::{BodyMessage, CertifiedBatch};
 use super::Adversary;
 use crate::{
     ByzantineBehavior,
-    directory::{DIRECTORY, get_key},
+    directory::{DEALERS, DIRECTORY, get_key, get_member, get_name},
 };
 
 impl Adversary {
@@ -32,18 +37,11 @@ impl Adversary {
                     self.proposed_auctions.add_auctions(&proposal.auctions);
                 }
             }
+            Channel::ToVenue => self.handle_venue_message(sender, envelope),
             _ => {}
         }
-        let mut behavior = None;
-        if let Some(&venue) = self.faulty_venue_nodes.get(sender) {
-            behavior = self.filter_outbound(venue, envelope);
-        }
-        if let Some(&venue) = self.faulty_venue_nodes.get(&envelope.peer)
-            && self.plan.has_venue_behavior(venue, ByzantineBehavior::HiddenBestQuote)
-            && self.remove_best_quotes(envelope)
-        {
-            behavior = Some(ByzantineBehavior::HiddenBestQuote);
-        }
+        let venue = self.faulty_venue_nodes.get(sender).copied();
+        let behavior = venue.and_then(|venue| self.filter_outbound(sender, venue, envelope));
         behavior.inspect(|behavior| self.recorder.record_behavior(*behavior)).is_none()
     }
 
@@ -55,35 +53,124 @@ impl Adversary {
         }
     }
 
-    /// Removes the best quotes from a message to a faulty node. Returns whether the message only objects to their omission.
-    fn remove_best_quotes(&mut self, envelope: &mut Envelope) -> bool {
-        match (envelope.decode(), envelope.decode()) {
-            (Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }), _) => {
-                for order in orders {
-                    let digest =
-                        order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
-                    let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
-                    self.best_dealers.extend(best_dealer.map(|dealer| (digest, get_key(dealer))));
+    fn has_node_behavior(&self, node: &PublicKey, behavior: ByzantineBehavior) -> bool {
+        self.faulty_venue_nodes.get(node).is_some_and(|venue| self.plan.has_venue_behavior(*venue, behavior))
+    }
+
+    /// Learns from a gateway's message to a decision node, and removes the best quotes from it if that node hides them.
+    fn handle_venue_message(&mut self, gateway: &PublicKey, envelope: &mut Envelope) {
+        let node = envelope.peer;
+        match envelope.decode() {
+            Ok(ToVenue::Orders { orders, .. }) => {
+                orders.iter().for_each(|order| self.handle_order(gateway, node, order))
+            }
+            Ok(ToVenue::Poll { overdue_orders, .. }) => {
+                overdue_orders.iter().for_each(|(order, _)| self.handle_order(gateway, node, order))
+            }
+            Ok(ToVenue::Responses(mut responses)) => {
+                self.award_quotes(node, &responses);
+                if self.has_node_behavior(&node, ByzantineBehavior::HiddenBestQuote) {
+                    let best_quotes = responses.extract_if(.., |(digest, response)| {
+                        self.best_dealers.get(digest) == Some(response.get_dealer())
+                    });
+                    best_quotes
+                        .for_each(|_| self.recorder.record_behavior(ByzantineBehavior::HiddenBestQuote));
+                    *envelope = Envelope::new(node, &ToVenue::Responses(responses));
                 }
-                false
             }
-            (Ok(ToVenue::Responses(mut responses)), _) => {
-                let best_quotes = responses.extract_if(.., |(digest, response)| {
-                    self.best_dealers.get(digest) == Some(response.get_dealer())
-                });
-                best_quotes.for_each(|_| self.recorder.record_behavior(ByzantineBehavior::HiddenBestQuote));
-                *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
-                false
-            }
-            (_, Ok(PeerMessage::Refusal { rejections, .. })) => {
-                rejections.iter().any(|(_, reject_reason)| matches!(reject_reason, RejectReason::Omitted(_)))
-            }
-            _ => false,
+            Ok(ToVenue::Fundings(fundings)) => (self.fundings)
+                .extend(fundings.into_iter().map(|(digest, dealer, funding)| ((digest, dealer), funding))),
+            _ => {}
         }
     }
 
+    fn handle_order(&mut self, gateway: &PublicKey, node: PublicKey, order: &Order) {
+        let best_dealer = self.workload.orders[&order.request.terms.reference].find_best_dealer();
+        let Some((dealer, &venue)) = best_dealer.map(get_key).zip(self.faulty_venue_nodes.get(&node)) else {
+            return;
+        };
+        let order_digest = order.get_authorization().compute_digest(DIRECTORY.configuration.get_network_id());
+        self.best_dealers.insert(order_digest, dealer);
+        if !self.plan.has_venue_behavior(venue, ByzantineBehavior::FalseReport) {
+            return;
+        }
+        self.recorder.record_behavior(ByzantineBehavior::FalseReport);
+        let (dealers, is_awarded) = (order.terms.get_dealer_mask(&dealer), self.rng.random());
+        let messages = [
+            ToMember::Overdue(vec![OverdueReport { order_digest, dealers, is_awarded }]),
+            ToMember::Shortfalls(vec![(order_digest, dealer)]),
+        ];
+        let members = DIRECTORY.configuration.venues[usize::from(venue)].decision_nodes;
+        for member in members.into_iter().filter(|member| self.faulty_venue_nodes.contains_key(member)) {
+            self.outgoing.extend(messages.iter().map(|message| (member, Envelope::new(*gateway, message))));
+        }
+    }
+
+    /// Awards the quotes that `node` receives, if it locks notes or if it supplies a forger with losers' fundings.
+    fn award_quotes(&mut self, node: PublicKey, responses: &[(Digest, Response)]) {
+        use ByzantineBehavior::*;
+        let supplies_forger = (0..).zip(&DIRECTORY.configuration.venues).any(|(venue, committees)| {
+            committees.decision_nodes[get_coordinator_index(venue)] == node
+                && [FalseClaim, ForgedTrade].into_iter().any(|lie| self.plan.has_venue_behavior(venue, lie))
+        });
+        if !self.has_node_behavior(&node, AwardedLoser) && !(supplies_forger && self.rng.random()) {
+            return;
+        }
+        for (order_digest, response) in responses {
+            let (dealer, name) = (*response.get_dealer(), get_name(response.get_dealer()));
+            if response.as_quote().is_some() && DEALERS.contains(&name) {
+                self.recorder.record_behavior(AwardedLoser);
+                let message =
+                    ToMember::Awards(vec![Award { order_digest: *order_digest, dealer, resent: None }]);
+                self.outgoing.push((node, Envelope::new(get_member(name).gateway, &message)));
+            }
+        }
+    }
+
+    /// Lists every correct dealer as silent in the answer to a poll. Returns whether `envelope` withdraws a report.
+    fn falsify_report(envelope: &mut Envelope) -> bool {
+        match envelope.decode() {
+            Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(_) }) => {
+                let dealers =
+                    DEALERS.map(|dealer| SilentDealer { dealer: get_key(dealer), duration_ms: 60_000 });
+                let message =
+                    ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers.into()) };
+                *envelope = Envelope::new(envelope.peer, &message);
+                false
+            }
+            message => matches!(message, Ok(ToMember::Timely { .. })),
+        }
+    }
+
+    /// Returns whether `envelope` is a proposal that is sent only later. All its recipients get the same delay.
+    fn delay_proposal(&mut self, sender: &PublicKey, envelope: &Envelope) -> bool {
+        let Ok(PeerMessage::Proposal(proposal)) = envelope.decode() else { return false };
+        let digest = hash("vireo/simulator", &(self.withholding_seed, proposal));
+        let is_new = self.delayed_proposals.insert((envelope.peer, digest));
+        if is_new {
+            let delay_ms = u64::from(digest.0[0]) * (UNCERTIFIED_HOLD_MS + 1_000) / 256;
+            self.send_later(delay_ms, [(*sender, envelope.clone())]);
+        }
+        is_new
+    }
+
     /// Returns the lie for which a faulty node's message is dropped.
-    fn filter_outbound(&mut self, venue: VenueId, envelope: &mut Envelope) -> Option<ByzantineBehavior> {
+    fn filter_outbound(
+        &mut self,
+        sender: &PublicKey,
+        venue: VenueId,
+        envelope: &mut Envelope,
+    ) -> Option<ByzantineBehavior> {
+        if self.plan.has_venue_behavior(venue, ByzantineBehavior::FalseReport)
+            && Self::falsify_report(envelope)
+        {
+            return Some(ByzantineBehavior::FalseReport);
+        }
+        if self.plan.has_venue_behavior(venue, ByzantineBehavior::LateProposal)
+            && self.delay_proposal(sender, envelope)
+        {
+            return Some(ByzantineBehavior::LateProposal);
+        }
         if envelope.channel == Channel::LedgerRequest {
             return self.filter_submission(venue, envelope);
         }

@@ -322,9 +322,11 @@ impl Application {
                 EventKind::Request(request) => {
                     let (planned, request_id) =
                         (&self.workload.orders[&request.reference], request.request_id);
+                    self.oracle.borrow_mut().record_request(request_id, member.as_str());
                     let call = match planned.get_prices(member.as_str()) {
                         Some(prices) => {
-                            Call::Quote { member, request_id, prices: prices.clone(), lifetime_ms: None }
+                            let lifetime_ms = planned.quote_lifetime_ms;
+                            Call::Quote { member, request_id, prices: prices.clone(), lifetime_ms }
                         }
                         None if planned.silent_dealer == Some(member.as_str()) => continue,
                         None => Call::Decline { member, request_id },

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use vireo_crypto::Digest;
-use vireo_market::messages::MAX_EXTENSION_MS;
-use vireo_protocol::{VenueId, limits::SETTLEMENT_FAULT_BOUND};
+use vireo_market::timing::MAX_WAIT_MS;
+use vireo_protocol::VenueId;
 
 use super::Oracle;
 use crate::{
-    directory::{DIRECTORY, ISSUER, LYING_DEALER, get_key, get_member},
+    directory::{DIRECTORY, ISSUER, get_key, get_member},
     plan::{ByzantineBehavior, Fault, FaultKind},
     workload::{PlannedOrder, RECOVERY_MS},
 };
@@ -25,10 +25,6 @@ pub(super) struct SentAttempt {
 
 fn affects_gateway(fault: &Fault, member: &str) -> bool {
     fault.nodes.iter().any(|node| get_key(node) == get_member(member).gateway)
-}
-
-fn loses_disk(fault: &Fault, member: &str) -> bool {
-    matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback) && affects_gateway(fault, member)
 }
 
 /// Returns the venue of a decision or instruction node.
@@ -72,7 +68,7 @@ impl Oracle {
     }
 
     /// Returns whether a fault of the links or of the gateway of `dealer` could keep its quote out of the auction of the
-    /// attempt `digest`.
+    /// attempt `digest`. That takes the gateway's signed timeout, or the client's waiver.
     pub(super) fn can_lose_quote(&self, dealer: &str, planned: &PlannedOrder, digest: &Digest) -> bool {
         let attempts = &self.attempts[&planned.order.order_id];
         let attempt =
@@ -81,40 +77,16 @@ impl Oracle {
             (self.get_end_ms(planned).saturating_sub(attempt.sent_ms), DIRECTORY.market.quote_timeout_ms);
         // The link between a dealer's program and its gateway is lossy too.
         let has_timeout = self.notes.has_signed_timeout(digest, &get_key(dealer));
+        let dealer_mask = self.notes.get_attempt(digest).terms.get_dealer_mask(&get_key(dealer));
+        let is_waived = self.waived_dealers.get(digest).is_some_and(|dealers| dealers & dealer_mask != 0);
         // A short lifetime leaves no time for the wait, or for a repeat.
-        let is_short = planned.order.lifetime_ms.is_some();
-        let extension_ms = if is_short { 0 } else { MAX_EXTENSION_MS };
-        self.list_concurrent_faults(planned).any(|fault| {
-            let is_outage = fault.kind == FaultKind::Partition || affects_gateway(fault, dealer);
-            let is_withheld = is_short
-                && (has_timeout
-                    || self.withheld_requests.contains(&(*digest, get_key(dealer)))
-                    || open_ms >= timeout_ms)
-                && (loses_disk(fault, dealer) || self.prolongs_disk_recovery(fault, dealer));
-            // A venue waits for a delayed response, unless an outage has made it treat the gateway as silent.
-            (fault.kind == FaultKind::LossyNetwork && (has_timeout || open_ms >= timeout_ms + extension_ms))
-                || (is_outage && open_ms >= timeout_ms)
-                || is_withheld
-        })
-    }
-
-    /// Returns whether `halt` can stop the ledger before the gateway of `dealer` has recovered from a lost disk.
-    fn prolongs_disk_recovery(&self, halt: &Fault, dealer: &str) -> bool {
-        self.can_halt_ledger(halt)
-            && self.plan.faults.iter().any(|fault| {
-                loses_disk(fault, dealer)
-                    && fault.period_ms.start < halt.period_ms.end
-                    && halt.period_ms.start < fault.period_ms.end + RECOVERY_MS
+        let wait_ms = if planned.order.lifetime_ms.is_some() { 0 } else { MAX_WAIT_MS };
+        (has_timeout || is_waived)
+            && self.list_concurrent_faults(planned).any(|fault| {
+                let is_outage = fault.kind == FaultKind::Partition || affects_gateway(fault, dealer);
+                (fault.kind == FaultKind::LossyNetwork && (has_timeout || open_ms >= timeout_ms + wait_ms))
+                    || (is_outage && open_ms >= timeout_ms)
             })
-    }
-
-    /// Returns whether more settlement nodes than the fault bound lie or have a fault once `halt` affects some.
-    fn can_halt_ledger(&self, halt: &Fault) -> bool {
-        let is_settlement_node = |name: &&String| name.starts_with("settlement-");
-        let faults = self.plan.faults.iter().filter(|fault| fault.period_ms.contains(&halt.period_ms.start));
-        let nodes = faults.flat_map(|fault| &fault.nodes).chain(&self.plan.lying_nodes);
-        halt.nodes.iter().any(|name| is_settlement_node(&name))
-            && nodes.filter(is_settlement_node).collect::<BTreeSet<_>>().len() > SETTLEMENT_FAULT_BOUND
     }
 
     /// Returns whether `planned` could lose a short lifetime to a delay, or its lease to a fault of its gateway.
@@ -125,12 +97,8 @@ impl Oracle {
         let list_faults =
             || self.list_concurrent_faults(planned).filter(|fault| affects_gateway(fault, planned.client));
         let max_outage_ms = DIRECTORY.market.quote_timeout_ms + MAX_RESTART_MARGIN_MS;
-        let halts = self.list_concurrent_faults(planned).filter(|fault| self.can_halt_ledger(fault));
-        let attempt_count = self.attempts.get(&planned.order.order_id).map_or(0, Vec::len);
         compute_longest_outage_ms(list_faults()) > max_outage_ms
             || list_faults().any(|fault| fault.kind == FaultKind::Rollback)
-            // The default lifetime covers a lying dealer's attempts, or a long halt, but not both.
-            || (planned.get_prices(LYING_DEALER).is_some() && attempt_count > 2 && compute_longest_outage_ms(halts) > max_outage_ms)
     }
 
     /// Returns whether a node that `planned` has used had a fault within its `lifetime_ms`, or tells a lie that delays.

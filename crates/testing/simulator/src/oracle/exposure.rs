@@ -41,8 +41,16 @@ pub struct Exposure {
     deadlines: BTreeMap<String, Deadline>,
     /// When each node last lost its disk.
     disk_loss_times_ms: BTreeMap<PublicKey, u64>,
-    /// The quotes that cannot trade, by order digest and dealer.
-    ended_quotes: BTreeMap<(Digest, String), QuoteState>,
+    /// By [`AttemptId`], dealer and request id, the state of each request if its quote cannot trade. A gateway that has
+    /// lost its log shows an attempt again as another request.
+    requests: BTreeMap<(AttemptId, String), BTreeMap<Digest, Option<QuoteState>>>,
+}
+
+/// What an order digest and the ids of its requests have in common.
+type AttemptId = [u8; 16];
+
+fn get_attempt_id(digest: &Digest) -> AttemptId {
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
 impl Oracle {
@@ -128,13 +136,18 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn record_quote_state(&mut self, order_digest: Digest, dealer: &str, state: QuoteState) {
+    pub fn record_request(&mut self, request_id: Digest, dealer: &str) -> &mut Option<QuoteState> {
+        let requests = self.exposure.requests.entry((get_attempt_id(&request_id), dealer.to_owned()));
+        requests.or_default().entry(request_id).or_default()
+    }
+
+    pub fn record_quote_state(&mut self, request_id: Digest, dealer: &str, state: QuoteState) {
         if !matches!(
             state,
             QuoteState::Waiting | QuoteState::Sent | QuoteState::Matched | QuoteState::Declined(_)
         ) {
             self.recorder.increment_counter(Counter::EndedQuotes);
-            self.exposure.ended_quotes.insert((order_digest, dealer.to_owned()), state);
+            *self.record_request(request_id, dealer) = Some(state);
         }
     }
 
@@ -142,7 +155,9 @@ impl Oracle {
     pub fn check_ended_quotes(&self) -> CheckResult {
         for trade in self.notes.trades.values() {
             let (reference, dealer) = (&trade.reference, get_name(&trade.reference.dealer));
-            let state = self.exposure.ended_quotes.get(&(trade.order_digest, dealer.to_owned()));
+            let requests =
+                self.exposure.requests.get(&(get_attempt_id(&trade.order_digest), dealer.to_owned()));
+            let state = requests.and_then(|requests| requests.values().copied().collect::<Option<Vec<_>>>());
             require!(
                 P15,
                 state.is_none() || self.forged_trades.contains(&reference.trade_digest),

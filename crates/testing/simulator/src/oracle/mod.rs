@@ -3,6 +3,7 @@
 mod claims;
 mod exemptions;
 mod exposure;
+mod funding;
 mod notes;
 mod operations;
 mod outcomes;
@@ -18,7 +19,10 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_ledger_rules::{ExecutedBlock, Ledger, MemoryStorage};
-use vireo_market::messages::{ToMember, ToVenue};
+use vireo_market::{
+    DealerMask, Order, QuoteFunding, Waiver,
+    messages::{ToMember, ToVenue},
+};
 use vireo_protocol::{
     CertifiedHeader, Event, Header, Receipt, Refusal, Stream,
     limits::SETTLEMENT_QUORUM,
@@ -27,10 +31,13 @@ use vireo_protocol::{
 use vireo_prover::CertifiedBatch;
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
 
-use self::{claims::Claims, exemptions::SentAttempt, exposure::Exposure, notes::Notes, privacy::Scanner};
+use self::{
+    claims::Claims, exemptions::SentAttempt, exposure::Exposure, funding::Fundings, notes::Notes,
+    privacy::Scanner,
+};
 use crate::{
     Counter, Plan,
-    directory::{DIRECTORY, get_member, get_name},
+    directory::{DIRECTORY, LYING_DEALER, get_member, get_name},
     report::{CheckResult, Recorder, require},
     workload::{Operation, Workload},
 };
@@ -73,8 +80,9 @@ pub struct Oracle {
     acceptance_times_ms: BTreeMap<String, u64>,
     /// Oldest first, by order id.
     attempts: BTreeMap<String, Vec<SentAttempt>>,
-    /// The order digest and the dealer of each timeout in a [`ToVenue::Withheld`].
-    withheld_requests: BTreeSet<(Digest, PublicKey)>,
+    /// The dealers that a client has waived, by order digest.
+    waived_dealers: BTreeMap<Digest, DealerMask>,
+    fundings: Fundings,
 }
 
 impl Oracle {
@@ -98,7 +106,8 @@ impl Oracle {
             trading_start_ms: 0,
             acceptance_times_ms: BTreeMap::new(),
             attempts: BTreeMap::new(),
-            withheld_requests: BTreeSet::new(),
+            waived_dealers: BTreeMap::new(),
+            fundings: Fundings::default(),
             plan,
             workload,
             recorder,
@@ -132,17 +141,17 @@ impl Oracle {
     pub fn record_message(&mut self, envelope: &Envelope) -> CheckResult {
         match envelope.channel {
             Channel::ToVenue => match envelope.decode() {
-                Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) => {
-                    for order in orders.into_iter().map(Arc::unwrap_or_clone) {
-                        let order_id = order.request.terms.reference.clone();
-                        let venues = order.get_authorization().venues.clone();
-                        if let Some(digest) = self.notes.record_order(order) {
-                            let attempts = self.attempts.entry(order_id.clone()).or_default();
-                            let sent_ms = self.recorder.get_time_ms().saturating_sub(self.trading_start_ms);
-                            attempts.push(SentAttempt { digest, sent_ms, venues });
-                            self.check_new_attempt(&order_id)?;
-                        }
+                Ok(ToVenue::Orders { orders, .. }) => {
+                    orders.into_iter().try_for_each(|order| self.record_order(order))?
+                }
+                Ok(ToVenue::Poll { overdue_orders, .. }) => {
+                    for (order, waiver) in overdue_orders {
+                        self.record_order(order)?;
+                        waiver.into_iter().for_each(|waiver| self.record_waiver(waiver));
                     }
+                }
+                Ok(ToVenue::Waivers(waivers)) => {
+                    waivers.into_iter().for_each(|waiver| self.record_waiver(waiver))
                 }
                 Ok(ToVenue::Responses(responses)) => {
                     for (order_digest, response) in responses {
@@ -154,8 +163,22 @@ impl Oracle {
                         }
                     }
                 }
-                Ok(ToVenue::Withheld(timeouts)) => (self.withheld_requests)
-                    .extend(timeouts.iter().map(|(digest, timeout)| (*digest, *timeout.get_dealer()))),
+                Ok(ToVenue::Fundings(fundings)) => {
+                    for (order_digest, dealer, funding) in fundings {
+                        match funding {
+                            QuoteFunding::Funded(funded)
+                                if self.notes.record_funding(order_digest, &funded) =>
+                            {
+                                self.check_new_funding(&order_digest, &funded)?
+                            }
+                            QuoteFunding::Funded(_) => {}
+                            QuoteFunding::Shortfall(_) if get_name(&dealer) == LYING_DEALER => {}
+                            QuoteFunding::Shortfall(_) => {
+                                self.recorder.increment_counter(Counter::Shortfalls)
+                            }
+                        }
+                    }
+                }
                 _ => {}
             },
             Channel::ToInstruction => {
@@ -170,11 +193,36 @@ impl Oracle {
                     let certified =
                         decisions.filter(|proved| proved.compute_root() == Some(certificate.root));
                     self.certified_trades.extend(certified.map(|proved| proved.decision.trade_digest));
+                    for notice in &notices {
+                        let order_id = self.notes.get_attempt_order_id(&notice.order_digest);
+                        self.fundings
+                            .winners
+                            .extend(notice.winner.map(|winner| (order_id.to_owned(), winner)));
+                    }
                 }
             }
             _ => {}
         }
         Ok(())
+    }
+
+    fn record_order(&mut self, order: Arc<Order>) -> CheckResult {
+        let (order_id, venues) =
+            (order.request.terms.reference.clone(), order.get_authorization().venues.clone());
+        let Some(digest) = self.notes.record_order(Arc::unwrap_or_clone(order)) else { return Ok(()) };
+        self.recorder.append_log(format_args!("{order_id}: attempt {digest:.8} at venues {venues:?}"));
+        let sent_ms = self.recorder.get_time_ms().saturating_sub(self.trading_start_ms);
+        self.attempts.entry(order_id.clone()).or_default().push(SentAttempt { digest, sent_ms, venues });
+        self.check_new_attempt(&order_id)
+    }
+
+    fn record_waiver(&mut self, Waiver { order_digest, dealers, .. }: Waiver) {
+        let waived_dealers = self.waived_dealers.entry(order_digest).or_default();
+        if dealers & !*waived_dealers != 0 {
+            *waived_dealers |= dealers;
+            self.recorder.increment_counter(Counter::Waivers);
+            self.recorder.append_log(format_args!("attempt {order_digest:.8} waives dealers {dealers:#x}"));
+        }
     }
 
     /// Records a message, and scans what goes to settlement nodes for plaintext.
@@ -326,6 +374,7 @@ impl Oracle {
         };
         if matches!(counter, Counter::ProvenTrades | Counter::Claims) {
             let order_id = self.notes.get_order_id(&reference.nullifier).to_owned();
+            self.fundings.winners.insert((order_id.clone(), reference.dealer));
             self.acceptance_times_ms.insert(order_id, self.recorder.get_time_ms());
         }
         self.recorder.increment_counter(counter);

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use vireo_crypto::{Digest, Opening, PublicKey};
-use vireo_market::{Auction, Order, Response};
+use vireo_crypto::{Digest, Opening, PublicKey, Signature};
+use vireo_market::{Auction, FundedQuote, Order, Quote, QuoteFunding, Response, Waiver};
 use vireo_protocol::{
     AssetId, Header, InputNote, LineLegs, Note, Nullifier, Party, PaymentEffects, PaymentKind, Side,
     TradeEffects, TradeReference, list_input_nullifiers, list_leg_notes,
@@ -44,6 +44,8 @@ pub struct Notes {
     orders: BTreeMap<Nullifier, BTreeMap<Digest, Order>>,
     /// Every response that a dealer has signed, by order digest.
     responses: BTreeMap<Digest, Vec<Response>>,
+    /// Every funding that a dealer has signed, by order digest.
+    fundings: BTreeMap<Digest, Vec<FundedQuote>>,
     unspent: BTreeMap<Nullifier, (Note, Opening)>,
     /// The nullifiers of all applied orders and payments, and of all notes that ever existed.
     used_nullifiers: BTreeSet<Nullifier>,
@@ -66,6 +68,23 @@ impl Notes {
         let is_new = !responses.contains(&response);
         responses.extend(is_new.then_some(response));
         is_new
+    }
+
+    /// Returns whether the funding is new.
+    pub fn record_funding(&mut self, order_digest: Digest, funded: &FundedQuote) -> bool {
+        let fundings = self.fundings.entry(order_digest).or_default();
+        let is_new = !fundings.contains(funded);
+        fundings.extend(is_new.then(|| funded.clone()));
+        is_new
+    }
+
+    /// Returns the attempt `order_digest`, which a client has sent.
+    pub fn get_attempt(&self, order_digest: &Digest) -> &Order {
+        self.orders.values().find_map(|attempts| attempts.get(order_digest)).expect("the attempt was sent")
+    }
+
+    pub fn get_attempt_order_id(&self, order_digest: &Digest) -> &str {
+        &self.get_attempt(order_digest).request.terms.reference
     }
 
     /// Returns whether the gateway of `dealer` has signed that its program did not answer the attempt `order_digest`.
@@ -184,15 +203,29 @@ impl Notes {
         };
         (self.orders.get(&reference.nullifier).into_iter().flatten())
             .filter(move |(_, order)| has_inputs(Party::Client, &order.get_authorization().inputs))
-            .flat_map(|(digest, order)| {
-                self.responses.get(digest).into_iter().flatten().map(move |response| (order, response))
+            .flat_map(move |(digest, order)| {
+                (self.fundings.get(digest).into_iter().flatten())
+                    .filter(move |funded| has_inputs(Party::Dealer, &funded.authorization.body.inputs))
+                    .filter_map(move |funded| self.create_auction(digest, order, funded))
             })
-            .filter(move |(_, response)| {
-                response
-                    .as_quote()
-                    .is_some_and(|quote| has_inputs(Party::Dealer, &quote.authorization.body.inputs))
-            })
-            .map(|(order, response)| Auction { order: order.clone(), responses: vec![response.clone()] })
+    }
+
+    /// Returns an auction that `funded` wins, if its dealer has quoted those prices for that long.
+    fn create_auction(&self, order_digest: &Digest, order: &Order, funded: &FundedQuote) -> Option<Auction> {
+        let (body, terms) = (&funded.authorization.body, &funded.terms);
+        let quote =
+            self.responses.get(order_digest)?.iter().filter_map(Response::as_quote).find(|quote| {
+                (quote.dealer, &quote.prices, &quote.dealer_secret)
+                    == (body.dealer, &terms.prices, &terms.dealer_secret)
+                    && body.expiry_ms <= quote.expiry_ms
+            })?;
+        let quote = Quote { expiry_ms: u64::MAX, award_deadline_ms: u64::MAX, ..quote.clone() };
+        let dealers = !order.terms.get_dealer_mask(&body.dealer);
+        Some(Auction {
+            order: order.clone(),
+            responses: vec![Response::Quote(quote, Some(QuoteFunding::Funded(Box::new(funded.clone()))))],
+            waiver: Some(Waiver { order_digest: *order_digest, dealers, signature: Signature([0; 64]) }),
+        })
     }
 
     /// Spends the inputs, creates the change, and puts the legs into escrow.
@@ -205,8 +238,7 @@ impl Notes {
             .filter_map(|auction| derive_trade(&auction).ok().map(|derived| (auction, derived)))
             .find(|(_, derived)| effects.lines.iter().map(|line| &line.cash).eq(&derived.trade.cash))
             .ok_or((Promise::P10, format!("no signed order and quote give the trade of {order_id}")))?;
-        let (order, quote) =
-            (&auction.order, auction.responses[0].as_quote().expect("only quotes are listed"));
+        let (order, quote) = (&auction.order, auction.select_winner().expect("it has a trade").winner.quote);
         let signed = order.get_authorization();
         let is_authorized = header.ledger_time_ms < signed.expiry_ms.min(quote.authorization.body.expiry_ms)
             && signed.venues.contains(&reference.venue)

@@ -46,9 +46,11 @@ impl Oracle {
         Ok(())
     }
 
-    /// Returns whether `dealer` is correct and certain to answer the request of `planned`.
+    /// Returns whether `dealer` is correct, and certain to answer the request of `planned` and to fund its award.
     fn is_reliable(&self, dealer: &str, planned: &PlannedOrder) -> bool {
-        dealer != LYING_DEALER && !self.workload.has_kill_switch(dealer, planned)
+        dealer != LYING_DEALER
+            && !self.workload.has_kill_switch(dealer, planned)
+            && self.can_deliver(dealer, planned)
     }
 
     fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
@@ -72,6 +74,7 @@ impl Oracle {
                 Counter::UntradableOrders
             }
             Failure::QuoteTimeout if is_disturbed => Counter::UnquotedOrders,
+            Failure::Unfunded if !self.can_deliver(planned.client, planned) => Counter::UnfundedOrders,
             Failure::Cancelled if is_stopped => Counter::EndedOrders,
             Failure::Expired if self.can_expire(planned) => Counter::EndedOrders,
             _ => {

@@ -4,6 +4,7 @@
 mod operations;
 mod orders;
 mod ranking;
+mod sellout;
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -21,7 +22,7 @@ pub use self::{
 };
 use crate::{
     ByzantineBehavior, Plan,
-    directory::{CLIENTS, DEALERS, LYING_CLIENT, LYING_DEALER},
+    directory::{CLIENTS, DEALERS, DIRECTORY, LYING_CLIENT, LYING_DEALER},
     plan::{FAULT_PERIOD_MS, create_rng},
 };
 
@@ -45,6 +46,8 @@ pub struct Workload {
     pub orders: BTreeMap<String, PlannedOrder>,
     pub operations: Vec<PlannedOperation>,
     pub kill_switches: Vec<PlannedKillSwitch>,
+    /// Each member's opening holding of the scarce asset.
+    pub scarce_holdings: BTreeMap<&'static str, u64>,
 }
 
 impl Workload {
@@ -70,6 +73,15 @@ impl Workload {
             if rng.random_bool(0.25) {
                 workload.add_kill_switch(rng, members);
             }
+        }
+        let rng = &mut create_rng(seed, "funding");
+        if rng.random_bool(0.4) {
+            workload.add_sellout(rng);
+        }
+        for planned in workload.orders.values_mut() {
+            planned.quote_lifetime_ms = rng
+                .random_bool(0.15)
+                .then(|| DIRECTORY.market.quote_timeout_ms + rng.random_range(1_000..3_000));
         }
         workload
     }

@@ -15,7 +15,8 @@ use super::{
     ranking::{compute_cost, is_within_limits},
 };
 use crate::directory::{
-    COLLAR_PERCENT, CURRENCIES, DEALERS, LYING_DEALER, ListedCurrency, YEN_FX_ID, get_listing, get_member,
+    COLLAR_PERCENT, CURRENCIES, DEALERS, LYING_DEALER, ListedCurrency, SCARCE_FX_ID, YEN_FX_ID, get_listing,
+    get_member,
 };
 
 /// About 1% of a price.
@@ -31,6 +32,8 @@ pub struct PlannedOrder {
     /// Each dealer's prices, best first. A named dealer without prices declines or is silent.
     pub quotes: Quotes,
     pub silent_dealer: Option<&'static str>,
+    /// What each correct dealer states with its quote.
+    pub quote_lifetime_ms: Option<u64>,
     /// The time from the gateway's acknowledgement to the client's cancellation.
     pub cancel_delay_ms: Option<u64>,
     pub is_after_healing: bool,
@@ -51,13 +54,14 @@ impl PlannedOrder {
             received_unix_ms: None,
             currency_values: Vec::new(),
         };
-        let (quotes, silent_dealer, cancel_delay_ms) = Default::default();
+        let (quotes, silent_dealer, quote_lifetime_ms, cancel_delay_ms) = Default::default();
         Self {
             time_ms: 0,
             client,
             order,
             quotes,
             silent_dealer,
+            quote_lifetime_ms,
             cancel_delay_ms,
             is_after_healing: false,
             has_off_market_quote: false,
@@ -75,6 +79,10 @@ impl PlannedOrder {
 
     pub fn get_prices(&self, dealer: &str) -> Option<&Vec<u64>> {
         self.quotes.iter().find(|(name, _)| *name == dealer).map(|(_, prices)| prices)
+    }
+
+    pub fn find_scarce_line(&self) -> Option<&NewOrderLine> {
+        self.order.lines.iter().find(|line| line.instrument.as_str() == SCARCE_FX_ID)
     }
 
     /// Returns the dealers whose quotes are within the limits, best first.
@@ -157,6 +165,17 @@ pub fn create_order(rng: &mut ChaCha8Rng, client: &'static str, has_lying_dealer
     PlannedOrder { silent_dealer, ..PlannedOrder::new(rng, client, &dealers, lines).with_quotes(quotes) }
 }
 
+/// Returns an order in the scarce asset that all dealers quote, the first one mostly best.
+pub fn create_scarce_order(rng: &mut ChaCha8Rng, client: &'static str, side: Side) -> PlannedOrder {
+    let line = NewOrderLine { side, ..create_line(rng, SCARCE_FX_ID) };
+    let create_quote = |(dealer, rank)| {
+        let margin = rng.random_range(1..(1 + 2 * rank) * PRICE_STEP);
+        (dealer, vec![add_margin(side, get_listing(SCARCE_FX_ID).reference_price, margin)])
+    };
+    let quotes = DEALERS.into_iter().zip(0..).map(create_quote).collect();
+    PlannedOrder::new(rng, client, &DEALERS, vec![line]).with_quotes(quotes)
+}
+
 /// Returns an order that its client cancels, or whose lifetime is shorter than many faults.
 pub fn create_ending_order(rng: &mut ChaCha8Rng, client: &'static str) -> PlannedOrder {
     let mut planned = create_order(rng, client, false);
@@ -195,7 +214,7 @@ pub fn create_package(rng: &mut ChaCha8Rng, client: &'static str, has_lying_deal
             let value = ReferenceValue::from_scaled(currency.scaled_value * rng.random_range(1..10));
             (currency.code.parse().expect("the code is valid"), value.expect("it is positive"))
         };
-        let currencies = CURRENCIES.iter().filter(|currency| currency.code != "EUR");
+        let currencies = CURRENCIES.iter().filter(|currency| ["JPY", "USD"].contains(&currency.code));
         planned.order.currency_values = currencies.map(create_value).collect();
     }
     PlannedOrder { has_off_market_quote: has_lying_dealer, ..planned.with_quotes(quotes) }

@@ -1,0 +1,71 @@
+//! Whether a member could deliver an order, and whether its gateway has signed for one note twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{FundedQuote, timing::AWARD_TIMEOUT_MS};
+use vireo_protocol::{Nullifier, Side, list_input_nullifiers};
+
+use super::Oracle;
+use crate::{
+    directory::{LYING_DEALER, get_key, get_name},
+    report::{CheckResult, require},
+    workload::PlannedOrder,
+};
+
+#[derive(Default)]
+pub struct Fundings {
+    /// By note, the order id of the latest funding that names it, and the time at which that was first sent.
+    latest_uses: BTreeMap<Nullifier, (String, u64)>,
+    /// The order id and the winner of each certified or accepted trade.
+    pub winners: BTreeSet<(String, PublicKey)>,
+}
+
+impl Oracle {
+    /// Returns whether the opening holding of `member` covers `planned` after all its other certified trades.
+    ///
+    /// Proceeds do not count, since a gateway may have yet to read them.
+    pub(super) fn can_deliver(&self, member: &str, planned: &PlannedOrder) -> bool {
+        let compute_debit = |order: &PlannedOrder, dealer: &PublicKey| match order.find_scarce_line() {
+            Some(line) if line.side == Side::Buy && *dealer == get_key(member) => line.quantity,
+            Some(line) if line.side == Side::Sell && order.client == member => line.quantity,
+            _ => 0,
+        };
+        let debits: BTreeMap<_, _> = (self.fundings.winners.iter())
+            .filter(|(order_id, _)| *order_id != planned.order.order_id)
+            .map(|(order_id, dealer)| (order_id, compute_debit(&self.workload.orders[order_id], dealer)))
+            .filter(|(_, debit)| *debit > 0)
+            .collect();
+        let debit = compute_debit(planned, &get_key(member));
+        debit == 0 || debit + debits.values().sum::<u64>() <= self.workload.scarce_holdings[member]
+    }
+
+    /// Checks a funding that a gateway sends for the first time. Only a hold without a certificate may end early.
+    pub(super) fn check_new_funding(&mut self, order_digest: &Digest, funded: &FundedQuote) -> CheckResult {
+        let (body, now_ms) = (&funded.authorization.body, self.recorder.get_time_ms());
+        let (dealer, order_id) =
+            (get_name(&body.dealer), self.notes.get_attempt_order_id(order_digest).to_owned());
+        if dealer == LYING_DEALER || self.has_lost_disk(dealer) {
+            return Ok(());
+        }
+        for note in list_input_nullifiers(body.dealer, &body.inputs) {
+            let latest_use = self.fundings.latest_uses.entry(note).or_insert((order_id.clone(), now_ms));
+            let (other_id, sent_ms) = latest_use.clone();
+            if other_id != order_id {
+                *latest_use = (order_id.clone(), now_ms);
+                let is_released = now_ms - sent_ms >= AWARD_TIMEOUT_MS / 2
+                    || self
+                        .fundings
+                        .winners
+                        .iter()
+                        .any(|(id, winner)| *id == other_id && *winner != body.dealer);
+                require!(
+                    P12,
+                    is_released,
+                    "{dealer} funds {order_id} with a note of {other_id}, funded at {sent_ms}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
