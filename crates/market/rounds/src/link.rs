@@ -3,7 +3,8 @@
 //! Each round goes to the leader, whose acknowledgement grants credit for further orders. If one is late, the gateway
 //! polls all members, and moves the orders of those that stay silent. A leader can also acknowledge orders and then
 //! withhold their outcomes. So a poll carries a few overdue orders for a backup member to coordinate, and a leader
-//! that another member overtakes is suspended.
+//! that another member overtakes is suspended. A probe is a poll in which all members are backups, so that each forms its
+//! own report of an overdue dealer.
 
 use std::{
     collections::VecDeque,
@@ -13,8 +14,9 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Order,
+    Order, Waiver,
     messages::{MAX_CREDIT, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue, get_coordinator_index},
+    timing::{AWARD_TIMEOUT_MS, WAIT_REVIEW_INTERVAL_MS},
 };
 use vireo_protocol::{VenueId, limits::VENUE_COMMITTEE_SIZE, wire::Outbox};
 
@@ -30,6 +32,10 @@ const MIN_REPEAT_INTERVAL_MS: u64 = 1_500;
 /// A leader and this many backups include a correct member.
 const BACKUP_COUNT: u32 = 2;
 
+/// A bit for each member's index.
+type MemberMask = u8;
+const ALL_MEMBERS: MemberMask = (1 << VENUE_COMMITTEE_SIZE) - 1;
+
 struct OpenOrder {
     /// The link forgets an order that its owner has dropped.
     order: Weak<Order>,
@@ -37,8 +43,9 @@ struct OpenOrder {
     coordinator: Option<usize>,
     /// The member to which it was last sent.
     last_coordinator: Option<usize>,
-    /// Whether it has been sent to more than one coordinator.
-    has_moved: bool,
+    /// The members that have been asked to coordinate it, as the leader or as backups.
+    assigned_members: MemberMask,
+    waiver: Option<Waiver>,
     /// When the order is overdue. `None` until it is first sent.
     due_ms: Option<u64>,
     poll_count: u32,
@@ -46,6 +53,27 @@ struct OpenOrder {
     backup_deadline_ms: u64,
     /// The root of the certificate in a credible report of a match.
     root: Option<Digest>,
+}
+
+impl OpenOrder {
+    fn new(order: &Arc<Order>) -> Self {
+        Self {
+            order: Arc::downgrade(order),
+            coordinator: None,
+            last_coordinator: None,
+            assigned_members: 0,
+            waiver: None,
+            due_ms: None,
+            poll_count: 0,
+            backup_deadline_ms: 0,
+            root: None,
+        }
+    }
+
+    /// A matched or cancelled order needs no new leader, which would ask its dealers.
+    fn can_move(&self) -> bool {
+        self.root.is_none() && !self.waiver.is_some_and(|waiver| waiver.is_cancellation())
+    }
 }
 
 struct SentRound {
@@ -71,6 +99,12 @@ pub struct VenueLink {
     /// No order is overdue, or added to a poll, before this time.
     next_scan_ms: Option<u64>,
     last_backup: usize,
+    /// The orders of the next probes, oldest first.
+    probes: VecDeque<Digest>,
+    is_poll_requested: bool,
+    last_poll_ms: u64,
+    /// By member.
+    unsent_waivers: [Vec<Waiver>; VENUE_COMMITTEE_SIZE],
     /// The accounts that have excluded the venue since the start, possibly after signing an order that names it.
     excluding_clients: HashSet<PublicKey>,
 }
@@ -89,6 +123,10 @@ impl VenueLink {
             last_round_ms: None,
             next_scan_ms: None,
             last_backup: get_coordinator_index(venue),
+            probes: VecDeque::new(),
+            is_poll_requested: false,
+            last_poll_ms: 0,
+            unsent_waivers: Default::default(),
             excluding_clients: HashSet::default(),
         }
     }
@@ -108,12 +146,12 @@ impl VenueLink {
     }
 
     pub fn is_unsent(&self, order_digest: &Digest) -> bool {
-        self.orders.get(order_digest).is_some_and(|open| open.due_ms.is_none())
+        self.orders.get(order_digest).is_some_and(|open| open.due_ms.is_none() && open.assigned_members == 0)
     }
 
-    /// Like [`Self::get_coordinator`], unless a backup or an earlier coordinator may run the auction too.
-    pub fn get_only_coordinator(&self, order_digest: &Digest) -> Option<usize> {
-        self.orders.get(order_digest).filter(|open| open.poll_count == 0 && !open.has_moved)?.coordinator
+    /// Returns whether `member` has been asked to coordinate the order.
+    pub fn is_assigned(&self, order_digest: &Digest, member: usize) -> bool {
+        self.orders.get(order_digest).is_some_and(|open| open.assigned_members & 1 << member != 0)
     }
 
     pub fn get_coordinator(&self, order_digest: &Digest) -> Option<usize> {
@@ -136,20 +174,62 @@ impl VenueLink {
         if self.excluding_clients.contains(&order.get_authorization().client) {
             return;
         }
-        let order = Arc::downgrade(order);
-        let open = OpenOrder {
-            order,
-            coordinator: None,
-            last_coordinator: None,
-            has_moved: false,
-            due_ms: None,
-            poll_count: 0,
-            backup_deadline_ms: 0,
-            root: None,
-        };
-        self.orders.insert(order_digest, open);
+        self.orders.insert(order_digest, OpenOrder::new(order));
         self.unmatched_count += 1;
         self.queue.push_back(order_digest);
+    }
+
+    /// Sends `waiver` to the order's coordinator. Its backups get it with a poll if no outcome follows, so that usually
+    /// only one member closes the auction.
+    pub fn submit_waiver(&mut self, now_ms: u64, waiver: Waiver) {
+        let due_ms = now_ms + self.get_outcome_timeout_ms();
+        let Some(open) = self.orders.get_mut(&waiver.order_digest) else { return };
+        open.waiver = Some(waiver);
+        if let Some(coordinator) = open.coordinator {
+            self.unsent_waivers[coordinator].push(waiver);
+            open.poll_count = 0;
+            self.set_due_time(&waiver.order_digest, due_ms);
+        }
+    }
+
+    /// Sends the cancellation `waiver` to each member that may coordinate `order`, and polls for its no-trade result.
+    ///
+    /// That poll waits for a timely award of the coordinator, which a backup's result would void.
+    pub fn cancel_order(&mut self, now_ms: u64, waiver: Waiver, order: &Arc<Order>) {
+        let (order_digest, leader) = (waiver.order_digest, self.get_leader());
+        let open = self.orders.get(&order_digest);
+        let members = open.map_or(ALL_MEMBERS, |open| open.assigned_members);
+        let due_ms = now_ms + if open.is_some() { AWARD_TIMEOUT_MS + MIN_TIMEOUT_MS } else { 0 };
+        for member in (0..VENUE_COMMITTEE_SIZE).filter(|member| members & 1 << member != 0) {
+            self.unsent_waivers[member].push(waiver);
+        }
+        if self.excluding_clients.contains(&order.get_authorization().client) {
+            return;
+        }
+        self.unmatched_count += usize::from(open.is_none());
+        let open = self.orders.entry(order_digest).or_insert_with(|| OpenOrder::new(order));
+        open.waiver = Some(waiver);
+        open.coordinator.get_or_insert(leader);
+        if open.root.is_none() {
+            self.set_due_time(&order_digest, due_ms);
+        }
+    }
+
+    /// Makes all members coordinate the order. If it `is_overdue`, a prompt match by a backup exposes its coordinator.
+    pub fn probe_order(&mut self, now_ms: u64, order_digest: Digest, is_overdue: bool) {
+        let deadline_ms = now_ms + self.get_outcome_timeout_ms();
+        let Some(open) = self.orders.get_mut(&order_digest) else { return };
+        if is_overdue {
+            open.backup_deadline_ms = deadline_ms;
+        }
+        if !self.probes.contains(&order_digest) {
+            self.probes.push_back(order_digest);
+        }
+    }
+
+    /// Asks all members for their silent dealers, at most once in [`WAIT_REVIEW_INTERVAL_MS`].
+    pub fn request_poll(&mut self) {
+        self.is_poll_requested = true;
     }
 
     pub fn remove_order(&mut self, order_digest: &Digest) {
@@ -176,7 +256,7 @@ impl VenueLink {
     ) {
         let Some(open) = self.orders.get_mut(order_digest) else { return };
         if open.coordinator != Some(member) {
-            if open.poll_count == 0 {
+            if open.poll_count == 0 && open.assigned_members & 1 << member == 0 {
                 return;
             }
             if let Some(coordinator) = open.coordinator.filter(|_| open.root != Some(root))
@@ -258,7 +338,8 @@ impl VenueLink {
             .selector
             .get_poll_end_ms()
             .or_else(|| self.get_next_poll_ms().into_iter().chain(self.next_scan_ms).min());
-        poll_ms.into_iter().chain(self.get_next_round_ms()).min()
+        let waiver_ms = self.unsent_waivers.iter().any(|waivers| !waivers.is_empty()).then_some(0);
+        poll_ms.into_iter().chain(self.get_next_round_ms()).chain(waiver_ms).min()
     }
 
     pub fn advance(
@@ -272,19 +353,27 @@ impl VenueLink {
         if self.selector.end_due_poll(now_ms) {
             self.requeue_silent_members_orders();
         }
-        if self.selector.get_poll_end_ms().is_none() {
-            let overdue_orders =
-                if is_due(self.next_scan_ms) { self.scan_orders(now_ms) } else { Vec::new() };
-            if !overdue_orders.is_empty() || is_due(self.get_next_poll_ms()) {
-                outbox.broadcast(*members, &self.start_poll(now_ms, overdue_orders));
-            }
-        }
         self.trim_queue();
         if is_due(self.get_next_round_ms()) {
             let leader_key = members[self.get_leader()];
             outbox.send(leader_key, &self.start_round(now_ms, quote_timeout_ms));
             while self.can_send_orders() {
                 outbox.send(leader_key, &self.start_round(now_ms, quote_timeout_ms));
+            }
+        }
+        if self.selector.get_poll_end_ms().is_none() {
+            let (mut order_digests, mut backups) = (self.take_probes(), ALL_MEMBERS);
+            if order_digests.is_empty() && is_due(self.next_scan_ms) {
+                order_digests = self.scan_orders(now_ms);
+                backups = if order_digests.is_empty() { 0 } else { 1 << self.select_backup() };
+            }
+            if !order_digests.is_empty() || is_due(self.get_next_poll_ms()) {
+                outbox.broadcast(*members, &self.start_poll(now_ms, &order_digests, backups));
+            }
+        }
+        for (member, waivers) in members.iter().zip(&mut self.unsent_waivers) {
+            for waivers in std::mem::take(waivers).chunks(MAX_ITEMS_PER_MESSAGE) {
+                outbox.send(*member, &ToVenue::Waivers(waivers.to_vec()));
             }
         }
     }
@@ -319,7 +408,10 @@ impl VenueLink {
     fn get_next_poll_ms(&self) -> Option<u64> {
         let timeout_ms = self.unacknowledged_rounds.first().map(|sent| sent.sent_ms + self.get_timeout_ms());
         let review_ms = self.selector.get_next_poll_ms(self.round_trip.get_mean_ms() > JITTER_MS);
-        timeout_ms.into_iter().chain(review_ms).min().filter(|_| self.unmatched_count > 0)
+        let requested_ms = self.is_poll_requested.then_some(self.last_poll_ms + WAIT_REVIEW_INTERVAL_MS);
+        let probe_ms = (!self.probes.is_empty()).then_some(0);
+        let leader_check_ms = timeout_ms.into_iter().chain(review_ms).filter(|_| self.unmatched_count > 0);
+        leader_check_ms.chain(requested_ms).chain(probe_ms).min()
     }
 
     /// Removes the orders at the front of the queue that need no round any more, and returns the first that does.
@@ -350,7 +442,8 @@ impl VenueLink {
             let open = self.orders.get_mut(&order_digest).expect("the order is open");
             open.coordinator = Some(member);
             let is_moved = open.last_coordinator.replace(member) != Some(member);
-            open.has_moved |= is_moved && open.due_ms.is_some();
+            open.assigned_members |= 1 << member;
+            self.unsent_waivers[member].extend(open.waiver);
             let due_ms = match open.due_ms {
                 None => outcome_ms + quote_timeout_ms,
                 Some(due_ms) if is_moved => due_ms.max(outcome_ms),
@@ -371,17 +464,28 @@ impl VenueLink {
         ToVenue::Orders { round: self.last_round, orders }
     }
 
-    fn start_poll(&mut self, now_ms: u64, overdue_orders: Vec<Arc<Order>>) -> ToVenue {
-        self.last_round += 1;
+    fn take_probes(&mut self) -> Vec<Digest> {
+        self.probes.retain(|order_digest| self.orders.get(order_digest).is_some_and(OpenOrder::can_move));
+        self.probes.drain(..self.probes.len().min(MAX_OVERDUE_ORDERS)).collect()
+    }
+
+    fn select_backup(&mut self) -> usize {
+        let mut members =
+            (1..=VENUE_COMMITTEE_SIZE).map(|offset| (self.last_backup + offset) % VENUE_COMMITTEE_SIZE);
+        let backup = members.find(|member| *member != self.get_leader() && !self.selector.is_silent(*member));
+        self.last_backup = backup.unwrap_or(self.last_backup);
+        self.last_backup
+    }
+
+    fn start_poll(&mut self, now_ms: u64, order_digests: &[Digest], backup_mask: MemberMask) -> ToVenue {
+        (self.last_round, self.last_poll_ms, self.is_poll_requested) = (self.last_round + 1, now_ms, false);
         self.selector.start_poll(now_ms, self.last_round, self.get_outcome_timeout_ms());
-        if !overdue_orders.is_empty() {
-            let mut members =
-                (1..=VENUE_COMMITTEE_SIZE).map(|offset| (self.last_backup + offset) % VENUE_COMMITTEE_SIZE);
-            let backup =
-                members.find(|member| *member != self.get_leader() && !self.selector.is_silent(*member));
-            self.last_backup = backup.unwrap_or(self.last_backup);
-        }
-        ToVenue::Poll { round: self.last_round, backup_index: self.last_backup as u8, overdue_orders }
+        let overdue_orders = order_digests.iter().filter_map(|order_digest| {
+            let open = self.orders.get_mut(order_digest)?;
+            open.assigned_members |= backup_mask;
+            Some((open.order.upgrade()?, open.waiver))
+        });
+        ToVenue::Poll { round: self.last_round, backup_mask, overdue_orders: overdue_orders.collect() }
     }
 
     fn retain_orders(&mut self, is_retained: impl Fn(&OpenOrder) -> bool) {
@@ -390,17 +494,18 @@ impl VenueLink {
     }
 
     /// Moves the overdue orders of former leaders to the current one, and returns the oldest of the others.
-    fn scan_orders(&mut self, now_ms: u64) -> Vec<Arc<Order>> {
+    fn scan_orders(&mut self, now_ms: u64) -> Vec<Digest> {
         self.retain_orders(|open| open.order.strong_count() > 0);
         let overdue_digests = self.list_sent_orders(|open| open.due_ms <= Some(now_ms));
-        let (polled_digests, moved_digests): (Vec<_>, Vec<_>) =
+        let (mut polled_digests, moved_digests): (Vec<_>, Vec<_>) =
             overdue_digests.into_iter().partition(|order_digest| {
                 let open = &self.orders[order_digest];
-                open.root.is_some() || open.coordinator == Some(self.get_leader())
+                !open.can_move() || open.coordinator == Some(self.get_leader())
             });
         self.requeue_orders(moved_digests);
-        let (mut orders, next_poll_ms) = (Vec::new(), now_ms + self.get_outcome_timeout_ms());
-        for order_digest in polled_digests.iter().take(MAX_OVERDUE_ORDERS) {
+        polled_digests.truncate(MAX_OVERDUE_ORDERS);
+        let next_poll_ms = now_ms + self.get_outcome_timeout_ms();
+        for order_digest in &polled_digests {
             let open = self.orders.get_mut(order_digest).expect("the order is open");
             if open.poll_count < BACKUP_COUNT {
                 open.backup_deadline_ms = next_poll_ms;
@@ -408,14 +513,13 @@ impl VenueLink {
             open.poll_count += 1;
             let needs_backup = open.poll_count < BACKUP_COUNT;
             open.due_ms = Some(if needs_backup { next_poll_ms } else { now_ms + MIN_REPEAT_INTERVAL_MS });
-            orders.extend(open.order.upgrade());
         }
-        let min_scan_ms = if orders.is_empty() { now_ms + MIN_TIMEOUT_MS } else { next_poll_ms };
+        let min_scan_ms = if polled_digests.is_empty() { now_ms + MIN_TIMEOUT_MS } else { next_poll_ms };
         let sent_orders =
             self.orders.values().filter(|open| open.coordinator.is_some() || open.root.is_some());
         self.next_scan_ms =
             sent_orders.filter_map(|open| open.due_ms).min().map(|due_ms| due_ms.max(min_scan_ms));
-        orders
+        polled_digests
     }
 
     /// Returns the orders that are not queued and that `is_listed` accepts, in order of due time.
@@ -435,10 +539,10 @@ impl VenueLink {
         self.requeue_orders(order_digests);
     }
 
-    /// Queues the unmatched ones of `order_digests` ahead of new orders.
+    /// Queues those of `order_digests` that can move ahead of new orders.
     fn requeue_orders(&mut self, order_digests: Vec<Digest>) {
         for order_digest in order_digests.into_iter().rev() {
-            if let Some(open) = self.orders.get_mut(&order_digest).filter(|open| open.root.is_none()) {
+            if let Some(open) = self.orders.get_mut(&order_digest).filter(|open| open.can_move()) {
                 open.coordinator = None;
                 self.queue.push_front(order_digest);
             }
