@@ -2,48 +2,46 @@
 
 use std::collections::{VecDeque, hash_map::Entry};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_market::RequestLine;
-use vireo_protocol::{AssetId, Nullifier};
+use vireo_market::{
+    RequestLine,
+    timing::{BOUNDARY_PERIOD_MS, EXPIRY_TOLERANCE_MS, UNFILLED_PERIOD_MS},
+};
+use vireo_protocol::{AssetId, Nullifier, limits::DECISION_WEAK_QUORUM};
 use vireo_runtime::{Budget, Budgets};
-use vireo_wallet::Need;
 
-use super::requests::{EXPIRY_TOLERANCE_MS, has_short_lifetime};
 use crate::{accounts::AccountIndex, context::Context, refusals::RefusalHistory};
 
-const UNFILLED_PERIOD_MS: u64 = 60_000;
+/// The requests of one client that are not admitted, and still get a decline of their own.
+pub(super) const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: UNFILLED_PERIOD_MS };
 /// How many different unfilled requests of one client may need about as much of an asset as the dealer holds.
 const MAX_BOUNDARY_REQUESTS: usize = 4;
-const BOUNDARY_PERIOD_MS: u64 = 600_000;
 /// Past this count, the oldest nullifier that the ledger has refused as a duplicate is dropped.
 const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
 
 /// A hosted dealer and the account of a client.
 pub(super) type Pair = (AccountIndex, PublicKey);
 
-/// A total of a dealer's notes with which a request's need is compared.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Boundary {
-    Holding,
-    /// The holding without its exclusive notes.
-    SharedNotes,
-}
-
 #[derive(Default)]
 pub(super) struct ClientLimits {
     unfilled_requests: Budgets<Pair>,
     refusals: RefusalHistory<Pair>,
-    /// The expired matches of requests with a short lifetime.
-    expired_matches: RefusalHistory<Pair>,
+    logged_declines: Budgets<Pair>,
+    /// The awards of each decision node whose fundings have led to no trade.
+    failed_awards: RefusalHistory<(PublicKey, Pair)>,
+    /// The clients with a failed award. Only they can have an excluded member.
+    failed_award_clients: HashSet<Pair>,
+    /// The clients whose latest certified trade has reached the ledger.
+    trusted_clients: HashSet<Pair>,
     /// The ledger time at which each nullifier was first refused as a duplicate.
     duplicate_times: HashMap<Nullifier, u64>,
     /// The keys of `duplicate_times`, oldest first.
     duplicate_queue: VecDeque<Nullifier>,
     /// The digests of the lines of each pair's boundary requests for an asset.
-    boundary_requests: HashMap<(Pair, AssetId, Boundary), Vec<Digest>>,
+    boundary_requests: HashMap<(Pair, AssetId), Vec<Digest>>,
     /// When each entry of `boundary_requests` is removed, oldest first.
-    boundary_expiries: VecDeque<(u64, (Pair, AssetId, Boundary))>,
+    boundary_expiries: VecDeque<(u64, (Pair, AssetId))>,
 }
 
 fn get_unfilled_budget(context: &Context, dealer: AccountIndex) -> Budget {
@@ -56,19 +54,40 @@ fn compute_lines_digest(lines: &[RequestLine]) -> Digest {
 }
 
 impl ClientLimits {
-    pub fn is_excluded(&self, now_ms: u64, pair: Pair) -> bool {
-        self.refusals.is_excluded(now_ms, &pair) || self.expired_matches.is_excluded(now_ms, &pair)
+    /// Returns whether the client's matches keep failing: on the ledger, or at so many members of one venue that one of
+    /// them is correct.
+    pub fn is_excluded(&self, context: &Context, pair: Pair) -> bool {
+        let is_excluded_at = |members: &[PublicKey]| {
+            members.iter().filter(|member| self.is_member_excluded(context.now_ms, **member, pair)).count()
+                >= DECISION_WEAK_QUORUM
+        };
+        self.refusals.is_excluded(context.now_ms, &pair)
+            || (self.failed_award_clients.contains(&pair)
+                && context.configuration.venues.iter().any(|venue| is_excluded_at(&venue.decision_nodes)))
     }
 
-    pub fn is_admitted(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
+    /// Returns whether the decision node `member` gets no response for this client.
+    pub fn is_member_excluded(&self, now_ms: u64, member: PublicKey, pair: Pair) -> bool {
+        self.failed_award_clients.contains(&pair) && self.failed_awards.is_excluded(now_ms, &(member, pair))
+    }
+
+    /// Returns whether other quotes may take the client's certified trades as settled.
+    ///
+    /// A client can void such a trade by spending its notes, and would thereby have cost other clients the best price.
+    pub fn is_trusted(&self, pair: Pair) -> bool {
+        self.trusted_clients.contains(&pair)
+    }
+
+    pub fn distrust_client(&mut self, pair: Pair) {
+        self.trusted_clients.remove(&pair);
+    }
+
+    pub fn has_unfilled_budget(&self, context: &Context, pair: Pair) -> bool {
         self.unfilled_requests.has_token(context.now_ms, &pair, get_unfilled_budget(context, pair.0))
-            && !self.refusals.is_excluded(context.now_ms, &pair)
-            && !self.is_too_short(context, pair, expiry_ms)
     }
 
-    /// Returns whether the client's matches have expired, and the attempt with `expiry_ms` could expire too.
-    pub fn is_too_short(&self, context: &Context, pair: Pair, expiry_ms: u64) -> bool {
-        has_short_lifetime(context, expiry_ms) && self.expired_matches.is_excluded(context.now_ms, &pair)
+    pub fn admit_logged_decline(&mut self, now_ms: u64, pair: Pair) -> bool {
+        self.logged_declines.try_spend_tokens(now_ms, pair, DECLINE_BUDGET, 1)
     }
 
     /// A request counts from its arrival, so that the budget does not show whether or when the dealer declined it.
@@ -81,13 +100,19 @@ impl ClientLimits {
         self.unfilled_requests.refill_bucket(&pair);
     }
 
-    pub fn record_trade(&mut self, pair: Pair, lines: &[RequestLine], assets: impl Iterator<Item = AssetId>) {
+    /// `members` are the decision nodes that have awarded the quote.
+    pub fn record_trade(
+        &mut self,
+        pair: Pair,
+        members: &[PublicKey],
+        lines: &[RequestLine],
+        assets: impl Iterator<Item = AssetId>,
+    ) {
         self.record_match(pair);
         self.refusals.record_trade(pair);
-        self.expired_matches.record_trade(pair);
-        for key in assets.flat_map(|asset| {
-            [Boundary::Holding, Boundary::SharedNotes].map(|boundary| (pair, asset, boundary))
-        }) {
+        self.trusted_clients.insert(pair);
+        members.iter().for_each(|member| self.failed_awards.record_trade((*member, pair)));
+        for key in assets.map(|asset| (pair, asset)) {
             if let Some(digests) = self.boundary_requests.get_mut(&key) {
                 let traded_digest = compute_lines_digest(lines);
                 digests.retain(|digest| *digest != traded_digest);
@@ -97,6 +122,7 @@ impl ClientLimits {
 
     /// Records a match that the client's notes or nullifier kept from trading.
     pub fn record_refusal(&mut self, now_ms: u64, pair: Pair) {
+        self.distrust_client(pair);
         if let Some(exclusion_ms) = self.refusals.record_refusal(now_ms, pair) {
             tracing::warn!(client = %pair.1, exclusion_ms, "declining a client whose matches do not trade");
         }
@@ -120,35 +146,37 @@ impl ClientLimits {
         }
     }
 
-    /// Records the expired match of a request with a short lifetime.
+    /// Records an award of `member` that has held the dealer's notes, and has led to no trade.
     ///
-    /// The client or a slow venue may be the cause, so an exclusion covers only other requests with a short lifetime.
-    pub fn record_expired_match(&mut self, now_ms: u64, pair: Pair) {
-        if let Some(exclusion_ms) = self.expired_matches.record_refusal(now_ms, pair) {
-            tracing::info!(client = %pair.1, exclusion_ms, "declining a client's requests that are about to expire");
+    /// The client or the member may be the cause, so an exclusion covers only the two together.
+    pub fn record_failed_award(&mut self, now_ms: u64, member: PublicKey, pair: Pair) {
+        self.distrust_client(pair);
+        self.failed_award_clients.insert(pair);
+        if let Some(exclusion_ms) = self.failed_awards.record_refusal(now_ms, (member, pair)) {
+            tracing::warn!(%member, client = %pair.1, exclusion_ms, "ignoring a decision node whose awards do not trade");
         }
     }
 
-    /// Returns whether the client may be shown whether `holding` covers `need`.
+    /// Returns whether the client may be shown whether `holding` covers `amount` of `asset`.
     ///
     /// A client that spends its notes after a match learns that without trading. It may learn the holding's
-    /// power of two. A need of the same power is a boundary request, and reveals one more bit.
-    pub fn admit_need(
+    /// power of two. An amount of the same power is a boundary request, and reveals one more bit.
+    pub fn admit_leg(
         &mut self,
         now_ms: u64,
         pair: Pair,
         lines: &[RequestLine],
-        need: &Need,
-        (boundary, holding): (Boundary, u128),
+        (asset, amount): (AssetId, u64),
+        holding: u128,
     ) -> bool {
-        if need.amount.checked_ilog2() != holding.checked_ilog2() {
+        if amount.checked_ilog2() != holding.checked_ilog2() {
             return true;
         }
         while let Some((_, key)) = self.boundary_expiries.pop_front_if(|(expiry_ms, _)| *expiry_ms <= now_ms)
         {
             self.boundary_requests.remove(&key);
         }
-        let entry = self.boundary_requests.entry((pair, need.asset, boundary));
+        let entry = self.boundary_requests.entry((pair, asset));
         if matches!(entry, Entry::Vacant(_)) {
             self.boundary_expiries.push_back((now_ms + BOUNDARY_PERIOD_MS, *entry.key()));
         }

@@ -2,11 +2,11 @@
 
 use vireo_market::{MAX_AMOUNT, Market, RequestLine, compute_principal, convert_price_to_rate, find_pair_id};
 
-use super::Dealers;
+use super::{Dealers, quote_state::Stage};
 use crate::{
     accounts::AccountIndex,
     api::{
-        ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS, QuoteState,
+        ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS,
         Setting,
     },
     context::{CallResult, Caller, Context, create_argument_error},
@@ -103,32 +103,6 @@ pub(crate) fn set_limits(
 }
 
 impl Dealers {
-    /// Applies the dealer's current limits to each of its quotes that waits for notes.
-    pub fn handle_limits_change(&mut self, context: &mut Context, dealer: AccountIndex) {
-        let waiting_quotes: Vec<_> =
-            self.share_times.iter().filter(|entry| entry.2 == dealer).copied().collect();
-        for (_, digest, _) in waiting_quotes {
-            if self.get_state(&digest, dealer) != Some(QuoteState::Waiting) {
-                continue;
-            }
-            let start_ms = self.latest_block.compute_max_ledger_time_ms(context);
-            let answer = self.find_answer(&digest, dealer).expect("the quote is waiting");
-            let (limits, prices) = (&context.accounts[dealer].controls.limits, answer.prices.clone());
-            let lifetime_ms = limits.quote_lifetime_ms.unwrap_or(u64::MAX);
-            let expiry_ms = start_ms.saturating_add(lifetime_ms);
-            if expiry_ms < answer.expiry_ms {
-                answer.expiry_ms = expiry_ms;
-                self.quote_expiries.insert((expiry_ms, digest, dealer));
-            }
-            if let Some(reason) =
-                find_broken_limit(limits, &self.requests[&digest].request.terms.lines, &prices)
-            {
-                self.release_notes(context, &digest, dealer);
-                self.decline_request(context, &digest, dealer, reason);
-            }
-        }
-    }
-
     pub fn set_kill_switch(
         &mut self,
         context: &mut Context,
@@ -144,19 +118,10 @@ impl Dealers {
         })
     }
 
-    /// Declines each open request for which no quote is funded yet, since the kill switch has been turned on.
+    /// Declines each unanswered request, since the kill switch has been turned on.
     pub fn decline_open_requests(&mut self, context: &mut Context, dealer: AccountIndex) {
-        // No quote may leave after the reply.
-        context.venues.flush_responses();
-        for (_, digest) in self.expiries.clone() {
-            let answer = self.find_answer(&digest, dealer);
-            if let Some(answer) =
-                answer.filter(|answer| matches!(answer.state, None | Some(QuoteState::Waiting)))
-            {
-                answer.is_wait_reported = true;
-                self.release_notes(context, &digest, dealer);
-                self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
-            }
+        for key in self.quotes.list_keys(|key, open| key.1 == dealer && open.get_stage() == Stage::Shown) {
+            self.decline_request(context, key, DeclineReason::KillSwitch);
         }
     }
 }

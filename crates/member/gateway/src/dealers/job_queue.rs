@@ -1,8 +1,6 @@
 //! Collects the items of several bursts of inputs for one job, since eight cost about as much as one.
 
-/// A queue is due at multiples of this time. An interval since the previous job would delay a quote by whether the
-/// preceding request was quoted or declined, which would show a client the dealer's holding.
-const JOB_INTERVAL_MS: u64 = 8;
+use vireo_market::timing::VERIFICATION_INTERVAL_MS;
 
 pub(super) struct JobQueue<T> {
     items: Vec<T>,
@@ -17,7 +15,7 @@ impl<T> Default for JobQueue<T> {
 
 impl<T> JobQueue<T> {
     pub fn push(&mut self, now_ms: u64, item: T) {
-        self.due_ms.get_or_insert((now_ms + 1).next_multiple_of(JOB_INTERVAL_MS));
+        self.due_ms.get_or_insert((now_ms + 1).next_multiple_of(VERIFICATION_INTERVAL_MS));
         self.items.push(item);
     }
 

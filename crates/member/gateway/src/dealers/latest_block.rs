@@ -2,11 +2,10 @@
 //!
 //! See `journal/bug-stalled-estimate-shortened-quote.md`.
 
-use vireo_market::messages::REQUIRED_QUOTE_MARGIN_MS;
+use vireo_market::timing::{EXPIRY_TOLERANCE_MS, REQUIRED_QUOTE_MARGIN_MS, WALL_TIME_MARGIN_MS};
 use vireo_protocol::DateBound;
 
-use super::requests::EXPIRY_TOLERANCE_MS;
-use crate::{context::Context, orders::WALL_TIME_MARGIN_MS};
+use crate::context::Context;
 
 /// The times at which the latest block became complete.
 #[derive(Default)]

@@ -5,7 +5,8 @@ use smallvec::SmallVec;
 use vireo_crypto::PublicKey;
 use vireo_market::{
     MemberRole,
-    messages::{HEARTBEAT_INTERVAL_MS, Heartbeat},
+    messages::Heartbeat,
+    timing::{HEARTBEAT_INTERVAL_MS, MAX_POLL_GAP_MS, PROGRAM_GRACE_MS},
 };
 
 use super::Dealers;
@@ -15,12 +16,6 @@ use crate::{
     event_buffer::MAX_POLL_WAIT_MS,
     front_end::Sessions,
 };
-
-/// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
-const GRACE_PERIOD_MS: u64 = 5_000;
-/// The same while its connection stays open, since an overload of either end can delay its next poll. It is at most
-/// two extended auctions, for which a client's gateway waits in any case.
-const MAX_POLL_GAP_MS: u64 = 8_000;
 
 pub(crate) struct Presence {
     sessions: Sessions,
@@ -44,12 +39,12 @@ impl Presence {
         !self.front_end_keys.contains(key) || self.sessions.is_connected(dealer)
     }
 
-    pub(super) fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
+    fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
         let account = &context.accounts[dealer];
         let native_keys = account.api_keys.iter().filter(|key| !self.front_end_keys.contains(key));
         let poll_times_ms =
             native_keys.clone().filter_map(|key| context.events.get_last_poll_ms(context.now_ms, key));
-        poll_times_ms.chain(self.ready_ms).any(|time_ms| context.now_ms < time_ms + GRACE_PERIOD_MS)
+        poll_times_ms.chain(self.ready_ms).any(|time_ms| context.now_ms < time_ms + PROGRAM_GRACE_MS)
             || native_keys
                 .into_iter()
                 .any(|key| context.events.is_reading(context.now_ms, key, MAX_POLL_GAP_MS))
@@ -58,11 +53,15 @@ impl Presence {
 }
 
 impl Dealers {
+    pub(super) fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
+        self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
+    }
+
     /// The times depend on no request, so they show nothing about other venues' auctions.
     ///
     /// A heartbeat excepts each dealer whose program has yet to reconnect. It may never do so, and a venue that repeated an
     /// auction for it would discard its rivals' quotes. Heartbeats continue without the lease, which may soon return.
-    pub fn send_heartbeats(&mut self, context: &mut Context) {
+    pub(super) fn send_heartbeats(&mut self, context: &mut Context) {
         if context.now_ms < self.answer_timers.next_heartbeat_ms {
             return;
         }

@@ -6,32 +6,28 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     ACCEPTANCE_MARGIN_MS, InstrumentId, MAX_PRICE_LIFETIME_MS, MAX_REFERENCE_BYTES, Market, MemberRole,
     PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine, messages::ToVenue,
+ timing::{DEFAULT_PRICE_MARGIN_MS, EVENT_DELAY_MS, EXPIRY_TOLERANCE_MS},
 };
 use vireo_protocol::{Side, Signed, VenueId, limits::MAX_LINES_PER_ORDER};
-use vireo_runtime::{Budget, Budgets};
+use vireo_runtime::Budgets;
 
 use super::{
     Dealers, QuoteCall,
-    client_limits::Pair,
+    client_limits::{DECLINE_BUDGET, Pair},
     controls::{check_lifetime, find_broken_limit},
     quotes::check_repeated_answer,
-    requests::{EXPIRY_TOLERANCE_MS, FORGERY_BUDGET, MIN_EXPIRY_MARGIN_MS},
+    requests::FORGERY_BUDGET,
 };
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, QuoteState, Reply, RequestedLine},
     context::{CallResult, Context, create_argument_error},
+    quote_records::{QuoteKey, RequestId},
 };
 
 /// Past either count, requests are declined.
 const MAX_REQUESTS: usize = 65_536;
 const MAX_PAIR_REQUESTS: usize = 1_024;
-/// How long beyond the quote timeout a price lasts if neither it nor the dealer's controls state a lifetime.
-const DEFAULT_LIFETIME_MARGIN_MS: u64 = 4_000;
-/// How much later than the core a front end starts the quote timeout of an event.
-const EVENT_DELAY_MS: u64 = 100;
-/// Past this budget, a request that is repeated or not admitted gets no answer.
-const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 60_000 };
 
 struct ReceivedRequest {
     pair: Pair,
@@ -47,8 +43,8 @@ struct ReceivedRequest {
     local_expiry_ms: u64,
     /// The `lifetime_ms` that the dealer stated with the prices of `offer`.
     stated_lifetime_ms: Option<u64>,
-    /// Whether an attempt of the client's order has been answered with `offer`.
-    is_accepted: bool,
+    /// The number of attempts of the client's order that have been answered with `offer`.
+    acceptance_count: u32,
     /// The local time from which an answer is late. It counts from the event, so no relay shortens it.
     late_ms: u64,
     /// The ledger time at which the request is forgotten.
@@ -174,7 +170,7 @@ impl Prices {
                 .or_else(|| find_stop_reason(context, dealer))
                 .or_else(|| find_broken_limit(limits, &lines, &prices));
             let lifetime_ms = (lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min())
-                .unwrap_or(context.market.quote_timeout_ms + DEFAULT_LIFETIME_MARGIN_MS)
+                .unwrap_or(context.market.quote_timeout_ms + DEFAULT_PRICE_MARGIN_MS)
                 .min(MAX_PRICE_LIFETIME_MS);
             received.offer = PriceOffer { prices, expiry_ms: ledger_time_ms + lifetime_ms };
             received.local_expiry_ms = context.now_ms + lifetime_ms;
@@ -196,7 +192,7 @@ impl Prices {
     }
 
     /// Returns the id of the sent price whose order and terms are those of `order`, unless it has expired by `now_ms`.
-    pub fn find_price(&self, now_ms: u64, dealer: AccountIndex, order: &Request) -> Option<Digest> {
+    fn find_price(&self, now_ms: u64, dealer: AccountIndex, order: &Request) -> Option<Digest> {
         let (authorization, terms) = (&order.authorization.body, &order.terms);
         let request_id = *self
             .request_ids
@@ -213,6 +209,18 @@ impl Prices {
     pub fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
         if let Some(received) = self.requests.get_mut(&request_id) {
             received.finish_price(context, request_id, state);
+        }
+    }
+
+    /// Returns how many attempts have accepted the price that `order` accepts, or `None` if it accepts none.
+    pub fn count_acceptances(&self, now_ms: u64, dealer: AccountIndex, order: &Request) -> Option<u32> {
+        self.find_price(now_ms, dealer, order).map(|request_id| self.requests[&request_id].acceptance_count)
+    }
+
+    /// The quote for another attempt could still trade, so only the decline of the only acceptance is final.
+    pub fn decline_acceptance(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
+        if self.requests.get(&request_id).is_some_and(|received| received.acceptance_count == 1) {
+            self.finish_price(context, request_id, state);
         }
     }
 
@@ -325,6 +333,7 @@ impl Dealers {
         } else {
             EVENT_DELAY_MS
         };
+        let is_connected = self.is_connected(context, dealer);
         let Prices { requests, request_ids, removals, decline_budgets } = &mut self.prices;
         let max_deadline_ms = self.latest_block.compute_max_ledger_time_ms(context)
             + context.market.quote_timeout_ms
@@ -340,8 +349,9 @@ impl Dealers {
                 .get(&pair)
                 .is_none_or(|ids| ids.len() < MAX_PAIR_REQUESTS && !ids.contains_key(&tag_digest))
             && find_stop_reason(context, dealer).is_none()
-            && self.client_limits.is_admitted(context, pair, request.deadline_ms)
-            && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
+            && self.client_limits.has_unfilled_budget(context, pair)
+            && !self.client_limits.is_excluded(context, pair)
+            && is_connected
             && is_valid_request(&context.market, &request);
         if !is_admitted {
             if decline_budgets.try_spend_tokens(now_ms, (relay, pair), DECLINE_BUDGET, 1) {
@@ -361,6 +371,7 @@ impl Dealers {
             request.lines.iter().cloned().map(|(side, RequestLine { instrument, quantity, accrued })| {
                 RequestedLine { instrument, side, quantity, accrued }
             });
+        let answer_time_ms = context.market.quote_timeout_ms + delivery_delay_ms;
         let event = QuoteRequest {
             request_id,
             order_alias,
@@ -369,6 +380,7 @@ impl Dealers {
             lines: lines.collect(),
             settlement_date: request.settlement_date,
             is_price_request: true,
+            deadline_unix_ms: Some(context.get_unix_time_ms() + answer_time_ms - EVENT_DELAY_MS),
         };
         context.emit_event(dealer, EventKind::Request(event), None);
         let (removal_ms, offer) = (max_deadline_ms, PriceOffer { prices: Vec::new(), expiry_ms: 0 });
@@ -386,8 +398,8 @@ impl Dealers {
                 offer,
                 local_expiry_ms: 0,
                 stated_lifetime_ms: None,
-                is_accepted: false,
-                late_ms: now_ms + context.market.quote_timeout_ms + delivery_delay_ms,
+                acceptance_count: 0,
+                late_ms: now_ms + answer_time_ms,
                 removal_ms,
             },
         );
@@ -397,15 +409,10 @@ impl Dealers {
         }
     }
 
-    /// Quotes for the new attempt `digest` at the price that it accepts. Returns `false` if it accepts no valid price.
-    pub(super) fn quote_accepted_price(
-        &mut self,
-        context: &mut Context,
-        digest: Digest,
-        dealer: AccountIndex,
-    ) -> bool {
-        let open = self.requests.get_mut(&digest).expect("the request is open");
-        let Some(request_id) = self.prices.find_price(context.now_ms, dealer, &open.request) else {
+    /// Quotes for the new attempt `key` at the price that it accepts. Returns `false` if it accepts no valid price.
+    pub(super) fn quote_accepted_price(&mut self, context: &mut Context, key: QuoteKey) -> bool {
+        let open = &mut self.quotes[&key];
+        let Some(request_id) = self.prices.find_price(context.now_ms, key.1, &open.request) else {
             return false;
         };
         let received = self.prices.requests.get_mut(&request_id).expect("the price was just found");
@@ -415,51 +422,14 @@ impl Dealers {
         if lifetime_ms < ACCEPTANCE_MARGIN_MS / 2 {
             return false;
         }
-        open.has_short_lifetime |= lifetime_ms < MIN_EXPIRY_MARGIN_MS;
-        let is_repeated = std::mem::replace(&mut received.is_accepted, true);
-        if is_repeated {
+        received.acceptance_count += 1;
+        if received.acceptance_count > 1 {
             self.client_limits.record_unfilled_request(context, received.pair);
         }
-        self.find_answer(&digest, dealer).expect("the answer is open").price_request_id = Some(request_id);
-        if self
-            .answer_request(
-                context,
-                dealer,
-                digest,
-                Some(QuoteCall { prices, lifetime_ms: Some(lifetime_ms) }),
-            )
-            .is_err()
-        {
-            self.decline_request(context, &digest, dealer, DeclineReason::SizeLimit);
-        }
-        // The quote for an earlier attempt could still trade, so only the first attempt's decline is final.
-        if let (Some(state @ QuoteState::Declined(_)), false) = (self.get_state(&digest, dealer), is_repeated)
-        {
-            self.prices.finish_price(context, request_id, state);
+        open.request_id = RequestId::AcceptedPrice(request_id);
+        if self.answer_request(context, key, Some(QuoteCall { prices, lifetime_ms: Some(lifetime_ms) })).is_err() {
+            self.decline_request(context, key, DeclineReason::SizeLimit);
         }
         true
-    }
-
-    /// Returns whether `request` may be answered. The first attempt that accepts a price was counted with its price
-    /// request, and no attempt that accepts one needs the dealer's program.
-    pub(super) fn is_request_admitted(
-        &self,
-        context: &Context,
-        dealer: AccountIndex,
-        request: &Request,
-    ) -> bool {
-        let pair = (dealer, request.authorization.body.client);
-        match self
-            .prices
-            .find_price(context.now_ms, dealer, request)
-            .map(|id| self.prices.requests[&id].is_accepted)
-        {
-            Some(false) => !self.client_limits.is_excluded(context.now_ms, pair),
-            Some(true) => self.client_limits.is_admitted(context, pair, request.authorization.body.expiry_ms),
-            None => {
-                self.client_limits.is_admitted(context, pair, request.authorization.body.expiry_ms)
-                    && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
-            }
-        }
     }
 }

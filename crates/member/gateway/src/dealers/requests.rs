@@ -1,41 +1,38 @@
-//! Verifies incoming requests in batches, and passes each to its dealer once.
+//! Verifies incoming requests in batches, passes each to its dealer once, and gives every node the same response.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
-use vireo_market::{Request, VerificationError, Verifier, check_request, messages::NO_MATCH_DELAY_PERCENT};
-use vireo_protocol::{DateBound, VenueId, compute_order_digests};
-use vireo_prover::{create_timeouts, create_venue_decline};
+use vireo_market::{
+    Request, UnsignedResponse, VerificationError, Verifier, check_request,
+    timing::{AWARD_WINDOW_MS, MAX_ORDER_LIFETIME_MS, NO_MATCH_DELAY_PERCENT},
+};
+use vireo_protocol::{VenueId, compute_order_digests};
 use vireo_runtime::Budget;
 
-use super::{Answer, Dealers, InboundQuoteRequest, OpenRequest, VenueReports};
+use super::{
+    Dealers,
+    open_quotes::{OpenQuote, QuoteTimes},
+    quote_state::{QuoteAction, QuoteEvent},
+};
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, RequestedLine},
     context::{Completed, Context, ORDER_EXPIRY_MARGIN_MS},
+    quote_records::{DealerCompletion, InboundQuoteRequest, QuoteKey, RequestId},
 };
 
-/// Past this count, requests are dropped and their auctions close without the dealer.
-const MAX_OPEN_REQUESTS: usize = 1 << 17;
-/// Past this count, the oldest request that waits for a market change is dropped.
-const MAX_DEFERRED_INBOUND_REQUESTS: usize = 1_024;
-/// How much longer than this gateway's own orders a quote may live, since estimates of ledger time differ.
-pub(crate) const EXPIRY_TOLERANCE_MS: u64 = 3_000;
-/// An order that lasts less than this beyond the quote timeout has a short lifetime.
-pub(super) const MIN_EXPIRY_MARGIN_MS: u64 = 2_000;
+/// Past this count, requests are dropped and their dealers become overdue.
+const MAX_OPEN_REQUESTS: usize = 1 << 18;
+/// Past this count, the oldest deferred request or award is dropped.
+const MAX_DEFERRED_MESSAGES: usize = 1_024;
 /// Up to this attempt number, the repeat of an auction that had no result is not another unfilled request.
 const MAX_UNCOUNTED_ATTEMPT: u16 = 7;
 /// The requests of one job, which share a batch of signatures and openings.
 const MAX_INBOUND_REQUESTS_PER_JOB: usize = 128;
 /// A correct node forwards orders unverified, so its budget is for each client: no client can use up another's.
 pub(super) const FORGERY_BUDGET: Budget = Budget { capacity: 8, period_ms: 60_000 };
-
-/// The requests of one job, with the result for each.
-pub(crate) struct VerifiedQuoteRequests {
-    requests: Vec<InboundQuoteRequest>,
-    results: Vec<Result<(), VerificationError>>,
-}
 
 fn verify_requests<'a>(
     mut verifier: Verifier<'a>,
@@ -53,62 +50,39 @@ fn is_request_live(context: &Context, request: &Request) -> bool {
     context.complete.is_some_and(|complete| complete.ledger_time_ms < request.authorization.body.expiry_ms)
 }
 
-/// Returns the expiry of an attempt with the full lifetime that was signed at the same time as `request`.
-///
-/// Unlike their own expiries, it orders a correct client's attempts by age.
-pub(super) fn compute_full_expiry_ms(request: &Request) -> u64 {
+/// Returns the ledger time at which a correct client has signed `request`.
+fn compute_signing_time_ms(context: &Context, request: &Request) -> u64 {
     let reduction_ms = ORDER_EXPIRY_MARGIN_MS.min(request.terms.expiry_reduction_ms.into());
-    request.authorization.body.expiry_ms.saturating_add(reduction_ms)
+    let full_expiry_ms = request.authorization.body.expiry_ms.saturating_add(reduction_ms);
+    full_expiry_ms.saturating_sub(context.get_attempt_lifetime_ms())
 }
 
-pub(super) fn has_short_lifetime(context: &Context, expiry_ms: u64) -> bool {
-    expiry_ms < context.estimate_ledger_time_ms() + context.market.quote_timeout_ms + MIN_EXPIRY_MARGIN_MS
-}
-
-/// Returns whether `bound` can end before both the business date and an attempt that is not short.
-fn is_narrow_bound(context: &Context, bound: DateBound) -> bool {
-    let Some(header) = context.ledger.get_header() else { return true };
-    let expiry_ms =
-        header.ledger_time_ms.saturating_add(bound.max_wall_time_ms.saturating_sub(header.wall_time_ms));
-    let ends_with_date =
-        context.find_date_bound().is_some_and(|widest| bound.max_wall_time_ms >= widest.max_wall_time_ms);
-    bound.max_change_count < context.configuration.get_change_count()
-        || (has_short_lifetime(context, expiry_ms) && !ends_with_date)
-}
-
-/// Declines to one decision node of `venue`, and stores nothing. No other venue accepts the decline.
-pub(super) fn send_decline(
-    context: &mut Context,
-    node: PublicKey,
-    venue: VenueId,
-    order_digest: Digest,
-    dealer: AccountIndex,
-) {
-    let response = create_venue_decline(&context.accounts[dealer].keys, &order_digest, venue);
-    context.venues.queue_response(node, order_digest, response);
-}
-
-impl OpenRequest {
-    fn create_event(&self, context: &Context, request_id: Digest, order_alias: OrderAlias) -> EventKind {
-        let (authorization, terms) = (&self.request.authorization.body, &self.request.terms);
-        let client =
-            context.market.get_member_by_account(&authorization.client).expect("the request is verified");
-        let lines = authorization.lines.iter().zip(&terms.lines).map(|(signed, line)| RequestedLine {
-            instrument: line.instrument.clone(),
-            side: signed.assets.side,
-            quantity: line.quantity,
-            accrued: line.accrued,
-        });
-        EventKind::Request(QuoteRequest {
-            request_id,
-            order_alias,
-            client: client.id.clone(),
-            reference: terms.reference.clone(),
-            lines: lines.collect(),
-            settlement_date: terms.settlement_date,
-            is_price_request: false,
-        })
+pub(super) fn push_deferred<T>(queue: &mut VecDeque<T>, message: T) {
+    if queue.len() == MAX_DEFERRED_MESSAGES {
+        queue.pop_front();
     }
+    queue.push_back(message);
+}
+
+fn create_event(context: &Context, open: &OpenQuote, request_id: Digest) -> EventKind {
+    let (order, terms) = (open.get_order(), &open.request.terms);
+    let client = context.market.get_member_by_account(&order.client).expect("the request is verified");
+    let lines = order.lines.iter().zip(&terms.lines).map(|(signed, line)| RequestedLine {
+        instrument: line.instrument.clone(),
+        side: signed.assets.side,
+        quantity: line.quantity,
+        accrued: line.accrued,
+    });
+    EventKind::Request(QuoteRequest {
+        request_id,
+        order_alias: open.order_alias,
+        client: client.id.clone(),
+        reference: terms.reference.clone(),
+        lines: lines.collect(),
+        settlement_date: terms.settlement_date,
+        is_price_request: false,
+        deadline_unix_ms: None,
+    })
 }
 
 impl Dealers {
@@ -126,270 +100,235 @@ impl Dealers {
         let orders: Vec<_> = requests.iter().map(|(_, request)| &request.authorization.body).collect();
         let digests = compute_order_digests(context.configuration.get_network_id(), &orders);
         for ((dealer, request), digest) in requests.into_iter().zip(digests) {
-            let request = Arc::unwrap_or_clone(request);
-            self.handle_request(context, InboundQuoteRequest { sender, venue, dealer, digest, request });
+            self.handle_request(context, InboundQuoteRequest { sender, venue, key: (digest, dealer), request });
         }
     }
 
     fn handle_request(&mut self, context: &mut Context, inbound: InboundQuoteRequest) {
-        let InboundQuoteRequest { sender, venue, dealer, digest, ref request } = inbound;
-        let authorization = &request.authorization.body;
+        let InboundQuoteRequest { sender, venue, key, ref request } = inbound;
+        let (order, dealer, now_ms) = (&request.authorization.body, key.1, context.now_ms);
         let is_catching_up = context.complete.is_none();
         let is_live = is_catching_up || is_request_live(context, request);
-        let is_self_trade = authorization.client == context.accounts[dealer].keys.get_account();
-        let has_budget =
-            self.forgery_budgets.has_token(context.now_ms, &(sender, authorization.client), FORGERY_BUDGET);
-        if !is_live || is_self_trade || !has_budget || !authorization.venues.contains(&venue) {
+        let is_self_trade = order.client == context.accounts[dealer].keys.get_account();
+        let has_budget = self.forgery_budgets.has_token(now_ms, &(sender, order.client), FORGERY_BUDGET);
+        if !is_live || is_self_trade || !has_budget || !order.venues.contains(&venue) {
             return;
         }
         if is_catching_up || self.is_fenced {
-            self.has_fenced_requests |= self.is_fenced;
-            return self.defer_request(inbound);
+            self.has_fenced_messages |= self.is_fenced;
+            return push_deferred(&mut self.deferred_requests, inbound);
         }
-        if self.find_answer(&digest, dealer).is_none() {
-            let request = self.requests.get(&digest).map_or(request, |open| &open.request);
-            let is_admitted = self.is_request_admitted(context, dealer, request)
-                || (self.is_uncounted_repeat(context, dealer, request)
-                    && !self.client_limits.is_excluded(context.now_ms, (dealer, authorization.client))
-                    && self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer)));
-            if !is_admitted {
-                // Admission depends on the terms, so altered terms must not obtain a decline of `digest`.
-                if request.terms.compute_digest() != authorization.terms_digest {
-                    return;
-                }
-                // An overload may have made the attempt short. Without a response it is repeated, if its order has the time.
-                if self.client_limits.is_too_short(
-                    context,
-                    (dealer, authorization.client),
-                    authorization.expiry_ms,
-                ) {
-                    return;
-                }
-                if authorization.venues.len() == 1 {
-                    return send_decline(context, sender, venue, digest, dealer);
-                }
-                // Admission does not depend on the venue, and a decline for one would keep both from matching.
-                let response = vireo_prover::create_decline(&context.accounts[dealer].keys, &digest);
-                return context.venues.queue_response(sender, digest, response);
-            }
+        if self.quotes.get(&key).is_some() {
+            return self.repeat_response(context, key, (sender, venue));
         }
-        if !context.is_venue_trusted(dealer, venue) {
-            return send_decline(context, sender, venue, digest, dealer);
+        let pair = (dealer, order.client);
+        let is_admitted = self.is_request_admitted(context, dealer, request);
+        // Admission depends on the terms, so altered terms must not obtain a decline of the order digest.
+        if !is_admitted && request.terms.compute_digest() != order.terms_digest {
+            return;
         }
-        if self.requests.contains_key(&digest) {
-            self.add_inbound_request(context, inbound);
-        } else if u64::from(inbound.request.terms.market_sequence) > context.market.get_sequence()
-            && check_request(&context.market, &inbound.request, venue).is_err()
+        // A decline for one venue would keep both of two paths from matching, so those get a logged one.
+        let is_declined = !is_admitted
+            && (order.venues.len() == 1 || !self.client_limits.admit_logged_decline(now_ms, pair));
+        if is_declined || (is_admitted && !context.is_venue_trusted(dealer, venue)) {
+            self.send_venue_decline(context, key, (sender, venue));
+        } else if is_admitted && self.client_limits.is_member_excluded(now_ms, sender, pair) {
+            // Any response would let the member's award show whether the quote has won.
+        } else if u64::from(request.terms.market_sequence) > context.market.get_sequence()
+            && check_request(&context.market, request, venue).is_err()
         {
-            self.defer_request(inbound);
-        } else if self.requests.len() + self.unverified_requests.len() + self.verifying_request_count
+            push_deferred(&mut self.deferred_requests, inbound);
+        } else if self.quotes.len() + self.unverified_requests.len() + self.verifying_request_count
             < MAX_OPEN_REQUESTS
         {
-            self.unverified_requests.push(context.now_ms, inbound);
+            self.unverified_requests.push(now_ms, inbound);
         }
+    }
+
+    /// Returns whether `request` may be answered. The first attempt that accepts a price was counted with its price
+    /// request, and no attempt that accepts one needs the dealer's program.
+    fn is_request_admitted(&self, context: &Context, dealer: AccountIndex, request: &Request) -> bool {
+        let pair = (dealer, request.authorization.body.client);
+        let acceptance_count = self.prices.count_acceptances(context.now_ms, dealer, request);
+        let has_budget = acceptance_count == Some(0)
+            || self.client_limits.has_unfilled_budget(context, pair)
+            || self.is_uncounted_repeat(context, dealer, request);
+        has_budget
+            && !self.client_limits.is_excluded(context, pair)
+            && (acceptance_count.is_some() || self.is_connected(context, dealer))
     }
 
     /// Returns whether `request` asks `dealer` for the same lines as an earlier attempt at its order, which a late rival
     /// may have left without a result. The answer to that attempt does not matter, so the client learns nothing of it.
     fn is_uncounted_repeat(&self, context: &Context, dealer: AccountIndex, request: &Request) -> bool {
         let order = &request.authorization.body;
-        let is_repeated = |earlier: &OpenRequest| {
-            let earlier_order = &earlier.request.authorization.body;
-            earlier_order.attempt < order.attempt
-                && context.now_ms >= earlier.received_ms + context.market.quote_timeout_ms
+        let is_repeated = |earlier: &OpenQuote| {
+            earlier.get_order().attempt < order.attempt
+                && (earlier.times.received_ms)
+                    .is_none_or(|received_ms| context.now_ms >= received_ms + context.market.quote_timeout_ms)
                 && earlier.request.terms.lines == request.terms.lines
-                && (earlier_order.lines.iter().map(|line| line.assets))
+                && (earlier.get_order().lines.iter().map(|line| line.assets))
                     .eq(order.lines.iter().map(|line| line.assets))
         };
         (1..=MAX_UNCOUNTED_ATTEMPT).contains(&order.attempt) && {
-            let digests = self
-                .digests
-                .list_digests(OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order));
-            !digests.is_empty() && digests.iter().all(|digest| is_repeated(&self.requests[digest]))
+            let order_alias = OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order);
+            let attempts = self.quotes.list_attempts(dealer, order_alias);
+            !attempts.is_empty() && attempts.iter().all(|key| is_repeated(&self.quotes[key]))
         }
     }
 
-    fn defer_request(&mut self, inbound: InboundQuoteRequest) {
-        if self.deferred_requests.len() == MAX_DEFERRED_INBOUND_REQUESTS {
-            self.deferred_requests.pop_front();
-        }
-        self.deferred_requests.push_back(inbound);
-    }
-
-    /// Handles the requests that were ahead of the previous market or configuration, or arrived during the catch-up.
+    /// Handles the messages that were ahead of the previous market or configuration, or that could not be answered.
     pub fn handle_market_change(&mut self, context: &mut Context) {
+        for (sender, award) in std::mem::take(&mut self.deferred_awards) {
+            self.handle_award(context, sender, award);
+        }
         for inbound in std::mem::take(&mut self.deferred_requests) {
             self.handle_request(context, inbound);
         }
     }
 
-    pub fn spawn_verification_jobs(&mut self, context: &mut Context) {
-        if !self.is_fenced && std::mem::take(&mut self.has_fenced_requests) {
-            let ledger_time_ms = self.latest_block.compute_max_ledger_time_ms(context);
-            self.deferred_requests
-                .retain(|inbound| ledger_time_ms < inbound.request.authorization.body.expiry_ms);
-            self.handle_market_change(context);
-        }
+    pub(super) fn spawn_verification_jobs(&mut self, context: &mut Context) {
         let Some(mut requests) = self.unverified_requests.take_due_items(context.now_ms) else { return };
-        requests.sort_by_cached_key(|inbound| (inbound.digest, inbound.venue));
+        requests.sort_by_key(|inbound| (inbound.key.0, inbound.venue));
         self.verifying_request_count += requests.len();
         let (configuration, market) = (context.configuration.clone(), context.market.clone());
         context.spawn_jobs(&mut requests, MAX_INBOUND_REQUESTS_PER_JOB, move |requests, rng| {
             let results = verify_each(&requests, |group| {
                 verify_requests(Verifier::new(&configuration, &market), group, rng)
             });
-            Completed::VerifiedQuoteRequests(VerifiedQuoteRequests { requests, results })
+            Completed::Dealer(DealerCompletion::Verified(requests.into_iter().zip(results).collect()))
         });
     }
 
-    pub fn handle_verified_requests(&mut self, context: &mut Context, job: VerifiedQuoteRequests) {
-        self.verifying_request_count -= job.requests.len();
-        for (inbound, result) in job.requests.into_iter().zip(job.results) {
-            let Err(error) = result else {
-                self.add_inbound_request(context, inbound);
-                continue;
-            };
-            tracing::debug!(sender = %inbound.sender, %error, "dropping an invalid request");
-            // No market update can explain these errors.
-            if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
-                let key = (inbound.sender, inbound.request.authorization.body.client);
-                self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
-            }
-        }
-    }
-
-    /// Adds a request that is verified, or whose digest names one that is.
-    fn add_inbound_request(
+    pub(super) fn handle_verified_requests(
         &mut self,
         context: &mut Context,
-        InboundQuoteRequest { sender, venue, dealer, digest, request }: InboundQuoteRequest,
+        results: Vec<(InboundQuoteRequest, Result<(), VerificationError>)>,
     ) {
-        // The order can expire, and be forgotten, while this copy of it is verified.
-        if !is_request_live(context, &request) {
+        self.verifying_request_count -= results.len();
+        for (inbound, result) in results {
+            match result {
+                // The order can expire, and be forgotten, while this copy of it is verified.
+                Ok(()) if !is_request_live(context, &inbound.request) => {}
+                Ok(()) if self.quotes.get(&inbound.key).is_some() => {
+                    self.repeat_response(context, inbound.key, (inbound.sender, inbound.venue))
+                }
+                Ok(()) => self.open_request(context, inbound),
+                Err(error) => {
+                    tracing::debug!(sender = %inbound.sender, %error, "dropping an invalid request");
+                    // No market update can explain these errors.
+                    if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
+                        let key = (inbound.sender, inbound.request.authorization.body.client);
+                        self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adds the first verified copy of a request.
+    fn open_request(&mut self, context: &mut Context, inbound: InboundQuoteRequest) {
+        let InboundQuoteRequest { sender, venue, key, ref request } = inbound;
+        let (order, dealer) = (&request.authorization.body, key.1);
+        let max_expiry_ms = self.latest_block.compute_max_expiry_ms(context, order.date_bound);
+        // A change voids an attempt, and the client's gateway repeats it.
+        if context.is_date_bound_exceeded(order.date_bound)
+            || order.expiry_ms > max_expiry_ms + MAX_ORDER_LIFETIME_MS
+            || self.traded_requests.contains(dealer, order)
+        {
+            return self.send_venue_decline(context, key, (sender, venue));
+        }
+        // The client's gateway may have a change that this one lacks.
+        if context.may_cross_record_time(request) {
+            return push_deferred(&mut self.deferred_requests, inbound);
+        }
+        let window_ms = context.market.quote_timeout_ms + AWARD_WINDOW_MS;
+        let start_ms = self.latest_block.compute_max_ledger_time_ms(context);
+        let times = QuoteTimes {
+            received_ms: Some(context.now_ms),
+            max_expiry_ms: order.expiry_ms.min(max_expiry_ms),
+            award_deadline_ms: start_ms.max(compute_signing_time_ms(context, request)).saturating_add(window_ms),
+            local_award_deadline_ms: context.now_ms + window_ms,
+        };
+        let is_too_short = max_expiry_ms < order.expiry_ms.min(self.latest_block.compute_min_expiry_ms(context));
+        let is_counted = !self.is_uncounted_repeat(context, dealer, request);
+        let stop_reason = (context.is_suspended(dealer).then_some(DeclineReason::Suspended))
+            .or(context.accounts[dealer].controls.is_kill_switch_on.then_some(DeclineReason::KillSwitch))
+            .or((!self.is_request_admitted(context, dealer, request)).then_some(DeclineReason::ClientLimit));
+        let order_alias = OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order);
+        let open = self.quotes.insert(key, OpenQuote::new(inbound.request, order_alias, times));
+        open.requesters.push((sender, venue));
+        if let Some(reason) = stop_reason {
+            self.decline_request(context, key, reason);
+        } else if self.quote_accepted_price(context, key) {
+            // The dealer has answered with its price request.
+        } else if is_too_short {
+            // The quote would expire too early to win, so the dealer is not asked.
+            self.time_out_request(context, key);
+        } else {
+            self.show_request(context, key, is_counted);
+        }
+    }
+
+    fn show_request(&mut self, context: &mut Context, key: QuoteKey, is_counted: bool) {
+        let request_id = self.quotes.convert_request_id(key.0);
+        self.schedule_timeout(context, key);
+        let open = &mut self.quotes[&key];
+        open.request_id = RequestId::Shown(request_id);
+        if is_counted {
+            self.client_limits.record_unfilled_request(context, open.get_pair(key.1));
+        }
+        context.emit_event(key.1, create_event(context, open, request_id), None);
+    }
+
+    /// Returns whether the quote `key` may take part at `venue`.
+    ///
+    /// A client that holds an order back from its second venue must not get a later look at the same quote.
+    pub(super) fn is_open_to_venue(&self, context: &Context, key: QuoteKey, venue: VenueId) -> bool {
+        let (open, max_age_ms) = (&self.quotes[&key], context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100);
+        let is_early = |received_ms| {
+            context.now_ms < received_ms + max_age_ms && !context.accounts[key.1].controls.is_kill_switch_on
+        };
+        open.get_order().venues.contains(&venue)
+            && context.is_venue_trusted(key.1, venue)
+            && (open.requesters.iter().any(|(_, other)| *other == venue) || open.times.received_ms.is_none_or(is_early))
+    }
+
+    /// Answers a further copy of the open request `key`.
+    fn repeat_response(&mut self, context: &Context, key: QuoteKey, requester: (PublicKey, VenueId)) {
+        let open = &self.quotes[&key];
+        let is_new = !open.requesters.contains(&requester);
+        // A decline of the whole attempt serves every venue, as it does when the request is new.
+        let is_hidden_decline = open.request_id == RequestId::Hidden && open.get_quote().is_none();
+        if !is_hidden_decline && !self.is_open_to_venue(context, key, requester.1) {
+            return self.send_venue_decline(context, key, requester);
+        }
+        if is_new && self.client_limits.is_member_excluded(context.now_ms, requester.0, open.get_pair(key.1)) {
             return;
         }
-        let order_expiry_ms = request.authorization.body.expiry_ms;
-        // Only the first copy's terms are verified.
-        let known_request = self.requests.get(&digest).map_or(&request, |open| &open.request);
-        let (full_expiry_ms, is_counted) = (
-            compute_full_expiry_ms(known_request),
-            !self.is_uncounted_repeat(context, dealer, known_request),
-        );
-        if self.ended_requests.contains(dealer, digest, &request.authorization.body)
-            || (self.find_answer(&digest, dealer).is_none()
-                && context.is_request_unquoted(full_expiry_ms, digest, dealer))
-        {
-            return send_decline(context, sender, venue, digest, dealer);
+        let open = &mut self.quotes[&key];
+        open.requesters.extend(is_new.then_some(requester));
+        match open.apply_event(QuoteEvent::Request) {
+            QuoteAction::SendResponse => self.send_response(context, key, requester),
+            QuoteAction::SendVenueDecline => self.send_venue_decline(context, key, requester),
+            _ => {}
         }
-        let authorization = &request.authorization.body;
-        let max_expiry_ms = self.latest_block.compute_max_expiry_ms(context, authorization.date_bound);
-        let expiry_ms = authorization.expiry_ms.min(max_expiry_ms);
-        // Like a short lifetime, a narrow bound lets the client keep a match from trading.
-        let has_narrow_bound = authorization.date_bound.is_some_and(|bound| is_narrow_bound(context, bound));
-        if !self.requests.contains_key(&digest) {
-            // A change has voided the attempt, and the client's gateway repeats it.
-            if context.is_date_bound_exceeded(authorization.date_bound) {
-                return send_decline(context, sender, venue, digest, dealer);
-            }
-            // The dealers that have not read the adoption of rules 2 quote for an order under rules 1.
-            let is_under_rules_1 = authorization.date_bound.is_none()
-                && context.market.expires_before_first_record(&context.configuration, order_expiry_ms);
-            // The client's gateway may have a change that this one lacks.
-            if !is_under_rules_1 && context.may_cross_record_time(&request) {
-                return self.defer_request(InboundQuoteRequest { sender, venue, dealer, digest, request });
-            }
-            if has_narrow_bound
-                && self.client_limits.is_excluded(context.now_ms, (dealer, authorization.client))
-            {
-                return send_decline(context, sender, venue, digest, dealer);
-            }
+    }
+
+    pub(super) fn send_response(&mut self, context: &Context, key: QuoteKey, (node, venue): (PublicKey, VenueId)) {
+        let record = self.quotes[&key].answered.as_ref().expect("a synced response has a record");
+        let is_hidden_decline = record.request_id == RequestId::Hidden && record.response.as_quote().is_none();
+        // The dealer may have excluded the venue since it asked.
+        if is_hidden_decline || context.is_venue_trusted(key.1, venue) {
+            self.responses.push(node, (key.0, record.response.clone()));
+        } else {
+            self.send_venue_decline(context, key, (node, venue));
         }
-        let may_have_earlier_quote = self.is_recovering(context.now_ms)
-            && (full_expiry_ms <= self.max_earlier_expiry_ms || full_expiry_ms > max_expiry_ms);
-        let open = self.requests.entry(digest).or_insert_with(|| {
-            let has_short_lifetime = has_narrow_bound || has_short_lifetime(context, expiry_ms);
-            self.expiries.insert((expiry_ms, digest));
-            Box::new(OpenRequest {
-                request,
-                received_ms: context.now_ms,
-                expiry_ms,
-                has_short_lifetime,
-                answers: Default::default(),
-            })
-        });
-        let Some(answer) = open.answers.iter_mut().find(|answer| answer.dealer == dealer) else {
-            let venues = open.request.authorization.body.venues.iter();
-            let order_alias = OrderAlias::derive(
-                &context.accounts[dealer].keys.viewing_key,
-                &open.request.authorization.body,
-            );
-            self.digests.insert(order_alias, digest);
-            open.answers.push(Answer {
-                dealer,
-                order_alias,
-                trade_digests: Default::default(),
-                sealed_covers: Default::default(),
-                requesters: [sender].into(),
-                reports: venues.map(|&named| VenueReports::new(named, named == venue)).collect(),
-                state: None,
-                is_wait_reported: false,
-                prices: Vec::new(),
-                stated_lifetime_ms: None,
-                expiry_ms: open.expiry_ms,
-                quoted_ms: 0,
-                lease: None,
-                has_reservation: false,
-                response: None,
-                has_traded: false,
-                is_matched: false,
-                first_match: None,
-                is_withdrawn: false,
-                may_have_earlier_quote,
-                is_withheld: false,
-                is_closure_synced: false,
-                price_request_id: None,
-            });
-            if context.is_suspended(dealer) {
-                return self.decline_request(context, &digest, dealer, DeclineReason::Suspended);
-            }
-            if context.accounts[dealer].controls.is_kill_switch_on {
-                return self.decline_request(context, &digest, dealer, DeclineReason::KillSwitch);
-            }
-            if self.quote_accepted_price(context, digest, dealer) {
-                return;
-            }
-            // A lost part of the log may hold the dealer's final answer. Without a response the auction is repeated,
-            // whereas a timeout would let a worse quote win. Only the venue knows whether the order has the time for that.
-            if may_have_earlier_quote && context.replicas.failures.is_log_outdated {
-                let timeout = create_timeouts(&[(&*context.accounts[dealer].keys, digest)]).remove(0);
-                context.venues.queue_withheld_timeout(sender, digest, timeout);
-                self.requests.get_mut(&digest).expect("the request is open").answers.pop();
-                return self.digests.remove(order_alias, digest);
-            }
-            if expiry_ms < order_expiry_ms.min(self.latest_block.compute_min_expiry_ms(context)) {
-                return self.withhold_request(context, digest, dealer);
-            }
-            self.schedule_timeout(context, digest, dealer);
-            let open = &self.requests[&digest];
-            if is_counted {
-                self.client_limits
-                    .record_unfilled_request(context, (dealer, open.request.authorization.body.client));
-            }
-            return context.emit_event(dealer, open.create_event(context, digest, order_alias), None);
-        };
-        // A client that holds an order back from its second venue must not get a later look at the same quote.
-        let max_age_ms = context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100;
-        let is_closed_to_new_venues = context.now_ms >= open.received_ms + max_age_ms
-            || context.accounts[dealer].controls.is_kill_switch_on;
-        let is_withdrawn = answer.is_withdrawn;
-        let Some(reports) = answer.find_reports(venue) else { return };
-        if is_withdrawn || (is_closed_to_new_venues && !reports.has_asked) {
-            return send_decline(context, sender, venue, digest, dealer);
-        }
-        reports.has_asked = true;
-        if !answer.requesters.contains(&sender) {
-            answer.requesters.push(sender);
-        }
-        answer.send_response(context, digest, &[sender]);
+    }
+
+    /// Declines to one decision node, and stores nothing. No other venue accepts the decline, and it contradicts no response.
+    fn send_venue_decline(&mut self, context: &Context, key: QuoteKey, (node, venue): (PublicKey, VenueId)) {
+        let response = UnsignedResponse::VenueDecline(venue).sign(&context.accounts[key.1].keys.signing_key, key.0);
+        self.responses.push(node, (key.0, response));
     }
 }

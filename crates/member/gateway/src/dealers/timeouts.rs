@@ -7,13 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use vireo_crypto::Digest;
-use vireo_prover::create_timeouts;
+use vireo_market::timing::ANSWER_CATCH_UP_MS;
 
-use super::Dealers;
-use crate::{accounts::AccountIndex, context::Context};
-
-/// The time in which a gateway that has missed a timer reads the answers that wait in its HTTP and FIX sockets.
-const CATCH_UP_MS: u64 = 100;
+use super::{Dealers, quote_state::Stage};
+use crate::{accounts::AccountIndex, context::Context, quote_records::QuoteKey};
 
 /// (due time, order digest, dealer)
 type Timer = (u64, Digest, AccountIndex);
@@ -22,7 +19,7 @@ type Timer = (u64, Digest, AccountIndex);
 pub(super) struct AnswerTimers {
     /// In order of due time.
     timers: VecDeque<Timer>,
-    /// The timers that have run out while the gateway catches up, and those of withheld requests.
+    /// The timers that have run out while the gateway catches up.
     deferred_timers: BTreeSet<Timer>,
     /// Each dealer's requests whose answers could be in transit, as (start of the round trip, order digest), oldest first.
     overdue_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
@@ -44,15 +41,9 @@ impl AnswerTimers {
 
 impl Dealers {
     /// Must immediately precede the request's event.
-    pub(super) fn schedule_timeout(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
+    pub(super) fn schedule_timeout(&mut self, context: &Context, (digest, dealer): QuoteKey) {
         let requests = self.answer_timers.undelivered_requests.entry(dealer).or_default();
         requests.push_back((context.events.get_next_index(), digest));
-    }
-
-    /// Times the request out at once, without an event.
-    pub(super) fn withhold_request(&mut self, context: &Context, digest: Digest, dealer: AccountIndex) {
-        self.find_answer(&digest, dealer).expect("the request is open").is_withheld = true;
-        self.answer_timers.deferred_timers.insert((context.now_ms, digest, dealer));
     }
 
     /// Starts the timer of each request that all readers of its dealer's events have acknowledged.
@@ -79,13 +70,13 @@ impl Dealers {
         self.recovery_end_ms.is_some_and(|end_ms| now_ms < end_ms)
     }
 
-    pub fn send_timeouts(&mut self, context: &mut Context) {
+    pub(super) fn sign_timeouts(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
         while let Some(&(due_ms, digest, dealer)) = self.answer_timers.timers.front() {
-            if self.is_unanswered(&digest, dealer) {
+            if self.quotes.get(&(digest, dealer)).is_some_and(|open| open.get_stage() == Stage::Shown) {
                 let Some(lateness_ms) = now_ms.checked_sub(due_ms) else { break };
                 self.answer_timers.deferred_timers.insert((
-                    now_ms + lateness_ms.min(CATCH_UP_MS),
+                    now_ms + lateness_ms.min(ANSWER_CATCH_UP_MS),
                     digest,
                     dealer,
                 ));
@@ -97,11 +88,7 @@ impl Dealers {
             self.answer_timers.deferred_timers.first().filter(|(due_ms, ..)| *due_ms <= now_ms)
         {
             self.answer_timers.deferred_timers.pop_first();
-            if self.find_answer(&digest, dealer).is_some_and(|answer| answer.is_withheld) {
-                requests.push((digest, dealer));
-            } else {
-                self.answer_timers.overdue_requests.entry(dealer).or_default().push_back((now_ms, digest));
-            }
+            self.answer_timers.overdue_requests.entry(dealer).or_default().push_back((now_ms, digest));
         }
         let mut overdue_requests = std::mem::take(&mut self.answer_timers.overdue_requests);
         overdue_requests.retain(|&dealer, overdue| {
@@ -116,20 +103,6 @@ impl Dealers {
             !overdue.is_empty()
         });
         self.answer_timers.overdue_requests = overdue_requests;
-        requests.retain(|(digest, dealer)| self.is_unanswered(digest, *dealer));
-        if requests.is_empty() {
-            return;
-        }
-        let signers = requests.iter().map(|&(digest, dealer)| (&*context.accounts[dealer].keys, digest));
-        for (response, (digest, dealer)) in
-            create_timeouts(&Vec::from_iter(signers)).into_iter().zip(requests)
-        {
-            self.publish_response(context, &digest, dealer, response);
-            self.log_closure(context, digest, dealer);
-        }
-    }
-
-    fn is_unanswered(&mut self, digest: &Digest, dealer: AccountIndex) -> bool {
-        self.find_answer(digest, dealer).is_some_and(|answer| answer.state.is_none())
+        requests.into_iter().for_each(|key| self.time_out_request(context, key));
     }
 }

@@ -1,0 +1,171 @@
+//! Answers each award with a funded quote or a shortfall.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use vireo_crypto::PublicKey;
+use vireo_market::{Quote, Request, Response, messages::Award};
+use vireo_wallet::GroupId;
+
+use super::{
+    Dealers,
+    funding::{AwardTerms, FundingAction},
+    quote_state::{QuoteAction, QuoteEvent, Stage},
+    requests::{FORGERY_BUDGET, push_deferred},
+    signing::UnsignedMessage,
+};
+use crate::{
+    accounts::ReservationId,
+    api::QuoteState,
+    context::Context,
+    quote_records::{Answer, AnswerRecord, QuoteKey, QuoteRecord, RequestId},
+    storage::LogRecord,
+};
+
+impl Dealers {
+    pub fn handle_awards(&mut self, context: &mut Context, sender: PublicKey, awards: Vec<Award>) {
+        awards.into_iter().for_each(|award| self.handle_award(context, sender, award));
+    }
+
+    /// The kill switch and the dealer's limits do not void a signed quote.
+    pub(super) fn handle_award(&mut self, context: &mut Context, sender: PublicKey, award: Award) {
+        let dealer = context.accounts.find_account(&award.dealer);
+        let Some((dealer, node)) = dealer.zip(context.venues.find_node(&sender)) else { return };
+        if context.complete.is_none() || self.is_fenced {
+            self.has_fenced_messages |= self.is_fenced;
+            return push_deferred(&mut self.deferred_awards, (sender, award));
+        }
+        let key = (award.order_digest, dealer);
+        if let Some(resent) = award.resent {
+            match self.quotes.get(&key).filter(|open| open.get_stage() != Stage::Shown) {
+                None => self.adopt_quote(context, sender, key, *resent),
+                // A lost log has made the gateway answer twice, and only one quote's notes may be in flight.
+                Some(open) if open.get_quote() != Some(&resent.1) => return,
+                Some(_) => {}
+            }
+        }
+        let Some(open) = self.quotes.get(&key) else { return };
+        // A member that has been sent the quote is never ignored, since its silence would show that the quote has won.
+        let is_admitted = open.requesters.iter().any(|(requester, _)| *requester == sender)
+            || (!self.client_limits.is_member_excluded(context.now_ms, sender, open.get_pair(dealer))
+                && self.is_open_to_venue(context, key, node.venue));
+        let is_live = context.estimate_ledger_time_ms() < open.times.award_deadline_ms
+            && context.now_ms < open.times.local_award_deadline_ms;
+        if !is_admitted || !is_live {
+            return;
+        }
+        let open = &mut self.quotes[&key];
+        let is_new_member = !open.awarders.contains(&sender);
+        open.awarders.extend(is_new_member.then_some(sender));
+        match (open.apply_event(QuoteEvent::Award), open.reservation) {
+            (QuoteAction::ReserveNotes, _) => {
+                let (award, related_ids) = self.create_award_terms(key, sender);
+                let Context { accounts, now_ms, rng, .. } = context;
+                let id = self.reservations.reserve_notes(accounts, *now_ms, award, related_ids, rng);
+                self.quotes[&key].reservation = Some(id);
+                self.apply_funding_actions(context);
+            }
+            (QuoteAction::RenewFunding, Some(id)) => {
+                if self.reservations.renew_hold(&mut context.accounts, context.now_ms, id, (sender, is_new_member)) {
+                    self.send_funding(key, sender);
+                }
+            }
+            (QuoteAction::SendFunding, _) => self.send_funding(key, sender),
+            _ => {}
+        }
+    }
+
+    /// Takes over a quote that a resent award shows this dealer to have signed, and that the log lacks.
+    fn adopt_quote(
+        &mut self,
+        context: &mut Context,
+        sender: PublicKey,
+        key: QuoteKey,
+        (request, quote): (Arc<Request>, Quote),
+    ) {
+        let ((order_digest, dealer), order) = (key, &request.authorization.body);
+        let budget_key = (sender, context.accounts[dealer].keys.get_account());
+        if quote.award_deadline_ms <= context.estimate_ledger_time_ms()
+            || self.traded_requests.contains(dealer, order)
+            || !self.forgery_budgets.has_token(context.now_ms, &budget_key, FORGERY_BUDGET)
+        {
+            return;
+        }
+        // The dealer signs only for a verified request, and these two digests bind the signature to `request`.
+        let is_authentic = quote.dealer == budget_key.1
+            && order.compute_digest(context.configuration.get_network_id()) == order_digest
+            && request.terms.compute_digest() == order.terms_digest
+            && quote.has_valid_signature(&order_digest);
+        if !is_authentic {
+            return self.forgery_budgets.spend_tokens(context.now_ms, budget_key, FORGERY_BUDGET, 1);
+        }
+        let answer = Answer { prices: quote.prices.clone(), lifetime_ms: None, state: QuoteState::Sent };
+        let (request_id, response) = (RequestId::Hidden, Response::Quote(quote, None));
+        let record = Arc::new(AnswerRecord { order_digest, request, request_id, answer, response });
+        context.log.append_change(LogRecord::Quote(QuoteRecord::Answered(record.clone())));
+        let requesters = self.quotes.remove(key).map(|shown| shown.requesters).unwrap_or_default();
+        self.insert_answered(context, dealer, record);
+        requesters.iter().for_each(|requester| self.send_response(context, key, *requester));
+        self.quotes[&key].requesters = requesters;
+    }
+
+    /// Returns what the award of the quote `key` asks for, and the reservations of the other attempts at its order.
+    pub(super) fn create_award_terms(
+        &self,
+        key: QuoteKey,
+        member: PublicKey,
+    ) -> (AwardTerms, SmallVec<[ReservationId; 1]>) {
+        let open = &self.quotes[&key];
+        let legs = open.get_quote().and_then(|quote| open.compute_legs(&quote.prices));
+        let legs = legs.expect("only a quote whose cash is in range is signed");
+        let attempts = self.quotes.list_attempts(key.1, open.order_alias);
+        let related_ids = attempts.iter().filter_map(|other| self.quotes[other].reservation).collect();
+        (AwardTerms { order_digest: key.0, pair: open.get_pair(key.1), member, legs }, related_ids)
+    }
+
+    /// Handles the allocator's answer to an award. `inputs` is empty for a shortfall.
+    pub fn handle_allocation(&mut self, context: &mut Context, id: ReservationId, inputs: Vec<GroupId>) {
+        self.reservations.handle_allocation(context.now_ms, id, inputs);
+        self.apply_funding_actions(context);
+    }
+
+    pub(super) fn apply_funding_actions(&mut self, context: &mut Context) {
+        for action in self.reservations.take_actions() {
+            match action {
+                FundingAction::Sign { dealer, attempts, inputs } => {
+                    attempts.into_iter().for_each(|digest| self.sign_funding(context, (digest, dealer), &inputs))
+                }
+                FundingAction::Distrust(pair) => self.client_limits.distrust_client(pair),
+                // The venue's reports may not have reached a gateway without its lease.
+                FundingAction::CountFailedMatch(..) if self.is_fenced => {}
+                FundingAction::CountFailedMatch(member, pair) => {
+                    self.client_limits.record_failed_award(context.now_ms, member, pair)
+                }
+                FundingAction::YieldNotes(dealer, asset) => self.starved_assets.push((dealer, asset)),
+            }
+        }
+    }
+
+    fn sign_funding(&mut self, context: &mut Context, key: QuoteKey, inputs: &[GroupId]) {
+        let (open, account) = (&mut self.quotes[&key], &context.accounts[key.1]);
+        if open.apply_event(QuoteEvent::Allocation) != QuoteAction::SignFunding {
+            return;
+        }
+        let message = if inputs.is_empty() {
+            UnsignedMessage::Shortfall
+        } else {
+            UnsignedMessage::FundedQuote {
+                record: open.answered.clone().expect("an awarded quote has a record"),
+                inputs: inputs.to_vec(),
+                funding: account.create_funding(inputs),
+                memo_salt: open.order_alias.create_memo_salt(&mut context.rng),
+            }
+        };
+        self.signing_rounds.push_task((key, account.keys.clone(), message));
+    }
+
+    pub(super) fn send_funding(&mut self, key: QuoteKey, member: PublicKey) {
+        let record = self.quotes[&key].funded.as_ref().expect("a synced funding has a record");
+        self.fundings.push(member, (key.0, record.dealer, record.funding.clone()));
+    }
+}

@@ -1,0 +1,338 @@
+//! Reserves a dealer's notes for its awards. No other code of a dealer uses the allocator.
+//!
+//! One reservation serves the attempts at an order, since the ledger honours one at most. It ends with the last of their
+//! quotes. A lying coordinator can award any quote, so notes are held for long only once the trade is certified.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, RngExt};
+use smallvec::SmallVec;
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::timing::{
+    AWARD_TIMEOUT_MS, HOLD_CHECK_INTERVAL_MS, PREEMPTION_DELAY_MS, TIMELY_FUNDING_MS, UNCERTIFIED_HOLD_MS,
+};
+use vireo_protocol::{AssetId, list_input_assets};
+use vireo_wallet::{GroupId, Need};
+
+use super::client_limits::Pair;
+use crate::accounts::{AccountIndex, Accounts, Holder, ReservationId};
+
+/// What an award asks of its dealer.
+pub(super) struct AwardTerms {
+    pub order_digest: Digest,
+    pub pair: Pair,
+    /// The decision node that has sent the award.
+    pub member: PublicKey,
+    /// The amount of each asset that the dealer delivers.
+    pub legs: Vec<(AssetId, u64)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hold {
+    /// From `yield_ms` on, the dealer's own orders must yield their notes.
+    Waiting { since_ms: u64, yield_ms: u64 },
+    Uncertified { since_ms: u64, is_timely: bool },
+    /// Another member's award has taken the notes. A certificate may still arrive in time.
+    Preempted { since_ms: u64, is_timely: bool },
+    /// No certificate has arrived in time.
+    Released,
+    /// `has_blocked` is whether the notes have since kept another request from being quoted or funded.
+    Certified { has_blocked: bool },
+    /// An earlier process has funded the quote, and may have seen its certificate.
+    Restored,
+}
+
+struct Reservation {
+    pair: Pair,
+    /// The latest decision node to award one of the quotes.
+    member: PublicKey,
+    legs: Vec<(AssetId, u64)>,
+    /// The order digests of the attempts that it serves.
+    attempts: SmallVec<[Digest; 1]>,
+    /// Empty while it waits.
+    inputs: Vec<GroupId>,
+    hold: Hold,
+}
+
+/// Why a quote needs its notes no longer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    Trade,
+    Expiry,
+    Other,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum FundingAction {
+    /// Signs a funded quote on `inputs` for each attempt, or a shortfall if `inputs` is empty.
+    Sign { dealer: AccountIndex, attempts: SmallVec<[Digest; 1]>, inputs: Vec<GroupId> },
+    /// A certified trade has not reached the ledger.
+    Distrust(Pair),
+    /// The member has made the dealer hold notes for the client without a trade.
+    CountFailedMatch(PublicKey, Pair),
+    /// The dealer's own orders must yield their notes of this asset.
+    YieldNotes(AccountIndex, AssetId),
+}
+
+#[derive(Default)]
+pub(super) struct Reservations {
+    reservations: BTreeMap<ReservationId, Reservation>,
+    next_id: ReservationId,
+    next_check_ms: u64,
+    /// The holdings whose certified trades have caused a decline or a shortfall since the last check.
+    exhausted_holdings: BTreeSet<(AccountIndex, AssetId)>,
+    actions: Vec<FundingAction>,
+}
+
+fn list_needs(legs: &[(AssetId, u64)]) -> SmallVec<[Need; 1]> {
+    legs.iter().map(|&(asset, amount)| Need::new(asset, amount)).collect()
+}
+
+/// Returns the amount of `asset` that `dealer` may quote against: its settled total less its certified trades.
+pub(super) fn get_quotable_total(accounts: &Accounts, dealer: AccountIndex, asset: &AssetId) -> u128 {
+    accounts[dealer].get_funds().allocator.get_uncertified_total(asset)
+}
+
+impl Reservation {
+    fn list_holdings(&self) -> impl Iterator<Item = (AccountIndex, AssetId)> {
+        self.legs.iter().map(|(asset, _)| (self.pair.0, *asset))
+    }
+
+    /// Returns whether its notes, or those that it waits for, can fund `legs` too.
+    fn can_serve(&self, accounts: &Accounts, legs: &[(AssetId, u64)]) -> bool {
+        let covers = |held: &[(AssetId, u64)]| {
+            held.len() == legs.len()
+                && legs.iter().all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
+        };
+        match self.hold {
+            Hold::Waiting { .. } => covers(&self.legs),
+            Hold::Preempted { .. } | Hold::Released => false,
+            _ => accounts[self.pair.0].get_funds().create_funding(&self.inputs).is_some_and(|funding| {
+                let totals = funding.get_totals().iter().map(|total| total.value);
+                covers(&Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(totals)))
+            }),
+        }
+    }
+
+    fn restore_inputs(&self, accounts: &mut Accounts, id: ReservationId) -> bool {
+        let allocator = accounts.update_allocator(self.pair.0);
+        allocator.restore_reservation(Holder::Quote(id), &list_needs(&self.legs), &self.inputs)
+    }
+}
+
+impl Reservations {
+    pub fn take_actions(&mut self) -> Vec<FundingAction> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        (!self.reservations.is_empty()).then_some(self.next_check_ms)
+    }
+
+    /// Returns whether `dealer` may quote for `legs`.
+    pub fn check_holdings(&mut self, accounts: &Accounts, dealer: AccountIndex, legs: &[(AssetId, u64)]) -> bool {
+        // An authorization needs an input of each asset that it delivers, even for an amount of zero.
+        let is_short = |(asset, amount): &&(AssetId, u64)| {
+            get_quotable_total(accounts, dealer, asset) < (*amount).max(1).into()
+        };
+        let Some((asset, amount)) = legs.iter().find(is_short) else { return true };
+        if !self.reservations.is_empty()
+            && accounts[dealer].get_funds().allocator.get_total(asset) >= (*amount).into()
+        {
+            self.exhausted_holdings.insert((dealer, *asset));
+        }
+        false
+    }
+
+    /// Starts to fund an award, on one of `related_ids` if that can serve it. Those are of other attempts at its order.
+    pub fn reserve_notes(
+        &mut self,
+        accounts: &mut Accounts,
+        now_ms: u64,
+        award: AwardTerms,
+        related_ids: impl IntoIterator<Item = ReservationId>,
+        rng: &mut impl Rng,
+    ) -> ReservationId {
+        let can_serve = |id: &ReservationId| {
+            self.reservations.get(id).is_some_and(|related| related.can_serve(accounts, &award.legs))
+        };
+        if let Some(id) = related_ids.into_iter().find(can_serve) {
+            let reservation = self.reservations.get_mut(&id).expect("the reservation was just found");
+            reservation.attempts.push(award.order_digest);
+            reservation.member = award.member;
+            if !reservation.inputs.is_empty() {
+                let (attempts, inputs) = ([award.order_digest].into(), reservation.inputs.clone());
+                self.actions.push(FundingAction::Sign { dealer: award.pair.0, attempts, inputs });
+            }
+            if let Hold::Uncertified { since_ms, .. } = &mut reservation.hold {
+                *since_ms = now_ms;
+            }
+            return id;
+        }
+        // Two dealers that wait for each other's orders must not both yield.
+        let yield_ms = now_ms + AWARD_TIMEOUT_MS + rng.random_range(0..AWARD_TIMEOUT_MS);
+        let (dealer, needs) = (award.pair.0, list_needs(&award.legs));
+        let id = self.insert_reservation(award, Vec::new(), Hold::Waiting { since_ms: now_ms, yield_ms });
+        if accounts.update_allocator(dealer).request_award(Holder::Quote(id), &needs).is_err() {
+            self.handle_allocation(now_ms, id, Vec::new());
+        }
+        id
+    }
+
+    /// Holds the `inputs` of a logged funding again, if they are unspent.
+    pub fn restore_notes(
+        &mut self,
+        accounts: &mut Accounts,
+        award: AwardTerms,
+        inputs: Vec<GroupId>,
+        related_ids: impl IntoIterator<Item = ReservationId>,
+    ) -> ReservationId {
+        for id in related_ids {
+            if let Some(related) = self.reservations.get_mut(&id).filter(|related| related.inputs == inputs) {
+                related.attempts.push(award.order_digest);
+                return id;
+            }
+        }
+        let id = self.insert_reservation(award, inputs, Hold::Released);
+        let reservation = self.reservations.get_mut(&id).expect("the reservation was just inserted");
+        if reservation.restore_inputs(accounts, id) {
+            reservation.hold = Hold::Restored;
+        }
+        id
+    }
+
+    fn insert_reservation(&mut self, award: AwardTerms, inputs: Vec<GroupId>, hold: Hold) -> ReservationId {
+        let AwardTerms { order_digest, pair, member, legs } = award;
+        self.next_id += 1;
+        let attempts = [order_digest].into();
+        self.reservations.insert(self.next_id, Reservation { pair, member, legs, attempts, inputs, hold });
+        self.next_id
+    }
+
+    /// Handles the allocator's answer. `inputs` is empty if the holding cannot cover the award.
+    pub fn handle_allocation(&mut self, now_ms: u64, id: ReservationId, inputs: Vec<GroupId>) {
+        let Some(reservation) = self.reservations.get_mut(&id) else { return };
+        let Hold::Waiting { since_ms, .. } = reservation.hold else { return };
+        let (dealer, attempts) = (reservation.pair.0, reservation.attempts.clone());
+        if inputs.is_empty() {
+            self.exhausted_holdings.extend(reservation.list_holdings());
+            self.reservations.remove(&id);
+        } else {
+            let is_timely = now_ms <= since_ms + TIMELY_FUNDING_MS;
+            reservation.hold = Hold::Uncertified { since_ms: now_ms, is_timely };
+            reservation.inputs = inputs.clone();
+        }
+        self.actions.push(FundingAction::Sign { dealer, attempts, inputs });
+    }
+
+    /// Handles a further award of a funded quote. Returns whether its notes are held, so that it may be sent again.
+    pub fn renew_hold(
+        &mut self,
+        accounts: &mut Accounts,
+        now_ms: u64,
+        id: ReservationId,
+        (member, is_new_member): (PublicKey, bool),
+    ) -> bool {
+        let Some(reservation) = self.reservations.get_mut(&id) else { return false };
+        let is_renewed = match reservation.hold {
+            Hold::Uncertified { .. } => is_new_member,
+            Hold::Preempted { .. } | Hold::Released if !reservation.restore_inputs(accounts, id) => return false,
+            Hold::Preempted { .. } | Hold::Released => true,
+            Hold::Waiting { .. } | Hold::Certified { .. } | Hold::Restored => false,
+        };
+        if is_renewed {
+            reservation.member = member;
+            reservation.hold = Hold::Uncertified { since_ms: now_ms, is_timely: true };
+        }
+        true
+    }
+
+    /// Holds the notes until the ledger decides. With `is_expected`, later quotes and awards take them as spent.
+    pub fn record_certificate(&mut self, accounts: &mut Accounts, id: ReservationId, is_expected: bool) {
+        let Some(reservation) = self.reservations.get_mut(&id) else { return };
+        match reservation.hold {
+            Hold::Waiting { .. } | Hold::Certified { .. } => return,
+            Hold::Preempted { .. } if !reservation.restore_inputs(accounts, id) => {
+                return reservation.hold = Hold::Released;
+            }
+            Hold::Released if !reservation.restore_inputs(accounts, id) => return,
+            _ => reservation.hold = Hold::Certified { has_blocked: false },
+        }
+        if is_expected {
+            accounts.update_allocator(reservation.pair.0).record_certificate(Holder::Quote(id));
+        }
+    }
+
+    /// Ends the part of the attempt `order_digest` in a reservation, and the reservation with its last attempt.
+    pub fn release_notes(&mut self, accounts: &mut Accounts, id: ReservationId, order_digest: Digest, ending: Ending) {
+        let Some(reservation) = self.reservations.get_mut(&id) else { return };
+        let (Reservation { pair, member, hold, .. }, holder) = (&*reservation, Holder::Quote(id));
+        let allocator = accounts.update_allocator(pair.0);
+        match (ending, hold) {
+            (Ending::Trade, _) => allocator.record_certificate(holder),
+            (Ending::Expiry, Hold::Certified { has_blocked: true }) => {
+                self.actions.push(FundingAction::CountFailedMatch(*member, *pair))
+            }
+            (Ending::Expiry, Hold::Certified { .. }) => self.actions.push(FundingAction::Distrust(*pair)),
+            _ => {}
+        }
+        reservation.attempts.retain(|attempt| *attempt != order_digest);
+        if reservation.attempts.is_empty() {
+            allocator.release(holder);
+            self.reservations.remove(&id);
+        }
+    }
+
+    /// Frees the notes that lack a certificate for too long, and those that a waiting award may preempt.
+    pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64) {
+        if now_ms < self.next_check_ms {
+            return;
+        }
+        self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
+        // The members whose awards have waited for each holding for longer than a split takes.
+        let mut waiting_members = BTreeMap::<_, BTreeSet<PublicKey>>::new();
+        let mut yielding_holdings = BTreeSet::new();
+        for reservation in self.reservations.values_mut() {
+            let Hold::Waiting { since_ms, yield_ms } = reservation.hold else { continue };
+            for holding in reservation.list_holdings().filter(|_| now_ms >= since_ms + TIMELY_FUNDING_MS) {
+                waiting_members.entry(holding).or_default().insert(reservation.member);
+            }
+            if now_ms >= yield_ms {
+                yielding_holdings.extend(reservation.list_holdings());
+                reservation.hold = Hold::Waiting { since_ms, yield_ms: now_ms + AWARD_TIMEOUT_MS };
+            }
+        }
+        let yields = yielding_holdings.into_iter().map(|(dealer, asset)| FundingAction::YieldNotes(dealer, asset));
+        self.actions.extend(yields);
+        let exhausted_holdings = std::mem::take(&mut self.exhausted_holdings);
+        for (&id, reservation) in &mut self.reservations {
+            let has_waiting_rival = || {
+                let mut members = reservation.list_holdings().filter_map(|holding| waiting_members.get(&holding));
+                members.any(|members| members.iter().any(|member| *member != reservation.member))
+            };
+            let is_blocking =
+                |holding| waiting_members.contains_key(&holding) || exhausted_holdings.contains(&holding);
+            reservation.hold = match reservation.hold {
+                Hold::Uncertified { since_ms, is_timely } | Hold::Preempted { since_ms, is_timely }
+                    if now_ms >= since_ms + UNCERTIFIED_HOLD_MS =>
+                {
+                    if is_timely {
+                        self.actions.push(FundingAction::CountFailedMatch(reservation.member, reservation.pair));
+                    }
+                    Hold::Released
+                }
+                Hold::Uncertified { since_ms, is_timely }
+                    if now_ms >= since_ms + PREEMPTION_DELAY_MS && has_waiting_rival() =>
+                {
+                    Hold::Preempted { since_ms, is_timely }
+                }
+                Hold::Certified { has_blocked: false } if reservation.list_holdings().any(is_blocking) => {
+                    reservation.hold = Hold::Certified { has_blocked: true };
+                    continue;
+                }
+                _ => continue,
+            };
+            accounts.update_allocator(reservation.pair.0).release(Holder::Quote(id));
+        }
+    }
+}
