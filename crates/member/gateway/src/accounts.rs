@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_crypto::{PublicKey, Secret};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{Nullifier, limits::MAX_CURSORS_PER_READ};
 use vireo_prover::{AccountKeys, Funding};
@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub(crate) type AccountIndex = usize;
+/// Names the notes that a dealer holds for the awards of one order.
+pub(crate) type ReservationId = u64;
 
 /// The index of the gateway's own account, whose key is the node key.
 pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
@@ -36,8 +38,7 @@ const MAX_CALL_ID_DISTANCE: u64 = 1 << 28;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Holder {
     Order(Nullifier),
-    /// By order digest.
-    Quote(Digest),
+    Quote(ReservationId),
     Payment(Nullifier),
 }
 

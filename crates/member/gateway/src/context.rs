@@ -13,13 +13,13 @@ use crate::{
     accounts::{AccountIndex, Accounts},
     api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
-    dealers::{AnswerLog, SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
     ledger_clients::LedgerClients,
     orders::{AttemptId, RevocationId, SignedAttempt},
     payments::PaymentIndex,
+    quote_records::{DealerCompletion, QuoteKey},
     replicas::Replicas,
     replies::Replies,
     storage::{CheckpointProgress, LogWriter},
@@ -48,9 +48,8 @@ pub(crate) enum SyncAction {
     ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
     ConfirmAttempt(AttemptId),
-    /// The order digest and the dealer of a request that was declined or has missed its auction.
-    ConfirmClosure(Digest, AccountIndex),
-    EmitEvent(AccountIndex, EventKind),
+    /// The latest response or funding of each of these requests.
+    ConfirmQuotes(Vec<QuoteKey>),
     SendControls,
     /// The log reflects the page of failures with this version.
     ConfirmPage(u64),
@@ -60,8 +59,7 @@ pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
     Checkpoint(CheckpointProgress),
     Signed(Vec<SignedAttempt>),
-    VerifiedQuoteRequests(VerifiedQuoteRequests),
-    SignedQuotes(Vec<SignedQuote>),
+    Dealer(DealerCompletion),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
     Proved {
         nullifier: Nullifier,
@@ -103,7 +101,6 @@ pub(crate) struct Context {
     pub finished: FinishedIndex,
     pub payments: PaymentIndex,
     pub failures: FailureLog,
-    pub answers: AnswerLog,
     pub replicas: Replicas,
     pub log: LogWriter,
     pub events: EventBuffer,

@@ -21,6 +21,7 @@ mod metrics;
 mod node;
 mod orders;
 mod payments;
+mod quote_records;
 mod reads;
 mod refusals;
 mod replicas;

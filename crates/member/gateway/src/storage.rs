@@ -22,12 +22,13 @@ pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
     api::{Controls, Failure, NewOrder},
     context::Context,
-    dealers::{AnswerLog, AnswerRecord},
+    dealers::Dealers,
     distributions::Entitlements,
     failures::{FailureLog, TagAliases, create_failed_order},
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
     orders::{AttemptInputs, Lifetime, Orders},
     payments::PaymentIndex,
+    quote_records::{LegacyAnswerLog, LegacyAnswerRecord, QuoteRecord},
     replicas::{FinalFailure, ReplicaProgress},
     trades::PendingTrades,
     watcher::{Claim, NoticeLookup, UnsyncedTrade, Watcher},
@@ -35,8 +36,10 @@ use crate::{
 
 /// Within the data directory.
 const LOG_DIRECTORY: &str = "log";
-const LOG_VERSION: u32 = 5;
-/// A checkpoint of this version ends before [`CheckpointHistory::answers`].
+const LOG_VERSION: u32 = 6;
+/// A checkpoint of this version ends before [`CheckpointHistory::quotes`].
+const VERSION_5: u32 = 5;
+/// A checkpoint of this version ends before [`CheckpointHistory::legacy_answers`].
 const VERSION_4: u32 = 4;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -74,7 +77,8 @@ pub(crate) enum LogRecord {
         nullifier: Nullifier,
         deadline_ms: u64,
     },
-    Answer(AnswerRecord),
+    /// Only in logs of version 5.
+    LegacyAnswer(LegacyAnswerRecord),
     FailureReplicated(FinalFailure),
     /// It is repeated in each generation, since no checkpoint holds it.
     Replicated(ReplicaProgress),
@@ -89,6 +93,7 @@ pub(crate) enum LogRecord {
     InputsReleased(Vec<Nullifier>),
     /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
     FailedOrderCancelled(Nullifier),
+    Quote(QuoteRecord),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -143,14 +148,15 @@ struct CheckpointHistory {
     claims: Vec<(Nullifier, Claim)>,
     own_claims: Vec<(Nullifier, NoticeLookup)>,
     attempt_inputs: Vec<AttemptInputs>,
-    answers: AnswerLog,
+    legacy_answers: LegacyAnswerLog,
+    quotes: Vec<QuoteRecord>,
 }
 
 /// Appends the collected changes and the next part of a checkpoint, each if it is due.
-pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
+pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) {
     context.log.advance(context.now_ms, &mut context.effects);
     if context.log.is_checkpoint_due() {
-        let checkpoint = create_checkpoint(context, orders, watcher);
+        let checkpoint = create_checkpoint(context, orders, dealers, watcher);
         context.log.start_checkpoint(checkpoint, &mut context.effects);
         let trades = watcher.missing_notices.list_unsynced_trades();
         if !trades.is_empty() {
@@ -166,7 +172,7 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
     }
 }
 
-fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> Checkpoint {
+fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) -> Checkpoint {
     let accounts = context.accounts.iter().map(|account| StoredAccount {
         key: account.keys.get_account(),
         wallet: account.get_funds().share_wallet(),
@@ -194,7 +200,8 @@ fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> C
             claims: watcher.list_claims(),
             own_claims: watcher.own_claims.list_lookups(),
             attempt_inputs: orders.list_attempt_inputs(),
-            answers: context.answers.clone(),
+            legacy_answers: LegacyAnswerLog::default(),
+            quotes: dealers.list_records(),
         },
     }
 }
@@ -227,6 +234,7 @@ pub(crate) fn recover_state(
     entries: &[Vec<u8>],
     context: &mut Context,
     orders: &mut Orders,
+    dealers: &mut Dealers,
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
     let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
@@ -263,7 +271,7 @@ pub(crate) fn recover_state(
     parts.reverse();
     let checkpoint = parts.concat();
     if checkpoint_generation.is_some() {
-        restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, watcher);
+        restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, dealers, watcher);
     }
     context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
     let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);
@@ -298,7 +306,8 @@ pub(crate) fn recover_state(
             LogRecord::DeadlineSet { nullifier, deadline_ms } => {
                 orders.restore_deadline(nullifier, deadline_ms)
             }
-            LogRecord::Answer(record) => context.answers.apply_record(record),
+            LogRecord::LegacyAnswer(_) => {}
+            LogRecord::Quote(record) => dealers.restore_record(context, record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::InputsReleased(nullifiers) => orders.restore_exemptions(nullifiers),
             LogRecord::FailedOrderCancelled(nullifier) => orders.remove_exemption(&nullifier),
@@ -334,10 +343,12 @@ fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
     if version == version3::VERSION {
         return Ok(decode_body::<version3::Checkpoint>(body)?.into());
     }
-    if version == VERSION_4 {
-        return decode_body(&[body, &encode(&AnswerLog::default())].concat());
+    let no_quotes = Vec::<QuoteRecord>::new();
+    match version {
+        VERSION_4 => decode_body(&[body, &encode(&(LegacyAnswerLog::default(), no_quotes))].concat()),
+        VERSION_5 => decode_body(&[body, &encode(&no_quotes)].concat()),
+        _ => decode_body(body),
     }
-    decode_body(body)
 }
 
 /// Omits the decoder's own message, which can quote the entry.
@@ -349,6 +360,7 @@ fn restore_checkpoint(
     Checkpoint { funds, history }: Checkpoint,
     context: &mut Context,
     orders: &mut Orders,
+    dealers: &mut Dealers,
     watcher: &mut Watcher,
 ) {
     for StoredAccount { key, wallet, pending_trades, controls, entitlements } in funds.accounts {
@@ -361,7 +373,7 @@ fn restore_checkpoint(
     context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
     context.payments = funds.payments;
     context.failures = history.failures;
-    context.answers = history.answers;
+    history.quotes.into_iter().for_each(|record| dealers.restore_record(context, record));
     history.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
     history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

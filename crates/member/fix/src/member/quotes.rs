@@ -215,7 +215,7 @@ impl Member {
                     text,
                 );
             }
-            QuoteState::Lost => 5,
+            QuoteState::Lost | QuoteState::Shortfall => 5,
             QuoteState::Expired | QuoteState::Late => 3,
         };
         let body = Body::new(MessageType::QuoteResponse)
@@ -352,7 +352,8 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
             })
         }
     };
-    body.add_field(tag::EXPIRE_TIME, UtcTimestamp(context.get_market_time().0 + market.quote_timeout_ms))
+    let deadline_ms = request.deadline_unix_ms.unwrap_or(context.get_market_time().0 + market.quote_timeout_ms);
+    body.add_field(tag::EXPIRE_TIME, UtcTimestamp(deadline_ms))
         .add_counterparty(&request.client)
         .add_field(tag::TEXT, &request.reference)
 }

@@ -22,6 +22,7 @@ fn create_request(lines: &[(&str, Side)], reference: &str) -> QuoteRequest {
     };
     QuoteRequest {
         is_price_request: false,
+        deadline_unix_ms: None,
         request_id: REQUEST_ID,
         order_alias: ORDER_ALIAS,
         client: parse_member(CLIENT),

@@ -232,6 +232,10 @@ pub struct QuoteRequest {
     /// Whether the client sees the price first, and may accept it at any time within its lifetime.
     #[serde(default)]
     pub is_price_request: bool,
+    /// The Unix time by which the answer to a price request must reach the gateway. It is `None` for an auction, whose
+    /// quote timeout starts when the program has read this event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -239,9 +243,9 @@ pub struct QuoteRequest {
 pub enum DeclineReason {
     /// The dealer called [`super::Call::Decline`].
     Dealer,
-    /// The dealer's settled holdings do not cover the quote.
+    /// The dealer's settled holdings, less its certified trades, do not cover the quote.
     Insufficient,
-    /// The holdings suffice, but other quotes held them until the auction closed.
+    /// Only in the histories of earlier releases.
     Reserved,
     /// See [`super::Controls`].
     KillSwitch,
@@ -258,19 +262,22 @@ pub enum DeclineReason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QuoteState {
-    /// The holdings suffice, and the quote is sent as soon as enough notes are free.
+    /// Only in the histories of earlier releases.
     Waiting,
+    /// The prices are signed and logged. The gateway funds the quote if it is awarded.
     Sent,
     /// Final: no quote was signed.
     Declined(DeclineReason),
     /// Final: the ledger has accepted the quote's trade.
     Matched,
-    /// A quorum of each venue has undertaken never to certify the quote. `Expired` follows.
+    /// The gateway has not funded the quote, and takes no further award for it. `Expired` follows.
     Lost,
     /// Final: the ledger can no longer honour the quote.
     Expired,
     /// Final: the quote came after the quote timeout, and cannot trade.
     Late,
+    /// Like `Lost`, for a quote that was awarded when the holdings no longer covered it.
+    Shortfall,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

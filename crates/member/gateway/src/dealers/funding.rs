@@ -57,7 +57,6 @@ struct Reservation {
 /// Why a quote needs its notes no longer.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ending {
-    Trade,
     Expiry,
     Other,
 }
@@ -173,7 +172,7 @@ impl Reservations {
         let yield_ms = now_ms + AWARD_TIMEOUT_MS + rng.random_range(0..AWARD_TIMEOUT_MS);
         let (dealer, needs) = (award.pair.0, list_needs(&award.legs));
         let id = self.insert_reservation(award, Vec::new(), Hold::Waiting { since_ms: now_ms, yield_ms });
-        if accounts.update_allocator(dealer).request_award(Holder::Quote(id), &needs).is_err() {
+        if accounts.update_allocator(dealer).request(Holder::Quote(id), &needs).is_err() {
             self.handle_allocation(now_ms, id, Vec::new());
         }
         id
@@ -269,7 +268,6 @@ impl Reservations {
         let (Reservation { pair, member, hold, .. }, holder) = (&*reservation, Holder::Quote(id));
         let allocator = accounts.update_allocator(pair.0);
         match (ending, hold) {
-            (Ending::Trade, _) => allocator.record_certificate(holder),
             (Ending::Expiry, Hold::Certified { has_blocked: true }) => {
                 self.actions.push(FundingAction::CountFailedMatch(*member, *pair))
             }

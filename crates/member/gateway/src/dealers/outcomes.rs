@@ -122,7 +122,7 @@ impl Dealers {
                 self.report_state(context, key, state, cover_prices.unwrap_or_default());
             }
             if action != QuoteAction::None {
-                self.release_notes(context, key, if is_traded { Ending::Trade } else { Ending::Other });
+                self.release_notes(context, key, Ending::Other);
                 reject_callers(context, &mut self.quotes[&key]);
             }
         }

@@ -151,7 +151,6 @@ impl GatewayCore {
                 let reply = set_limits(context, caller, account, limits)?;
                 context.accounts[account].record_call(caller, Setting::Limits);
                 orders.handle_limits_change(context, account);
-                dealers.handle_limits_change(context, account);
                 Ok(reply)
             }
             Call::SetKillSwitch { is_on, .. } => {

@@ -19,7 +19,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope},
 };
 use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext};
-use vireo_wallet::{Allocation, Shortfall};
+use vireo_wallet::Allocation;
 
 use self::update_queue::UpdateQueue;
 use crate::{
@@ -76,7 +76,6 @@ impl GatewayCore {
             finished: Default::default(),
             payments: Default::default(),
             failures: Default::default(),
-            answers: Default::default(),
             replicas: Replicas::new(
                 node.secret.derive_secret("vireo/replicas", node.configuration.get_network_id()),
                 ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/replicas", &()).expose_bytes())
@@ -91,12 +90,13 @@ impl GatewayCore {
             rng,
         };
         let (mut orders, mut watcher) = Default::default();
-        recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut watcher)?;
+        let mut dealers = Dealers::new(context.rng.random());
+        recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut dealers, &mut watcher)?;
         for account in context.accounts.iter() {
             context.ledger.follow_account(&account.keys.signing_key, account.get_wallet().get_event_count());
         }
         context.ledger.subscribe_to_changes();
-        let (dealers, payments, distributions, reads) = Default::default();
+        let (payments, distributions, reads) = Default::default();
         Ok(Self {
             context,
             orders,
@@ -231,12 +231,13 @@ impl GatewayCore {
                         notice.winner.and_then(|winner| context.accounts.find_account(&winner))
                     {
                         dealers.handle_match(context, sender, &notice, winner);
-                        orders.handle_quote_match(context, winner, notice.order_digest);
                     }
                     watcher.missing_notices.handle_notice(context, sender, &certificate, &notice);
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }
             }
+            ToMember::Awards(awards) => dealers.handle_awards(context, envelope.peer, awards),
+            ToMember::Wins(wins) => dealers.handle_wins(context, sender, wins),
             ToMember::Covers { covers } => dealers.handle_covers(context, sender, covers),
             ToMember::Price(message) => {
                 match (context.accounts.find_account(&message.body.recipient), &message.body.content) {
@@ -253,20 +254,6 @@ impl GatewayCore {
                 watcher.missing_notices.add_denials(context, sender, &claims);
                 watcher.add_denials(sender, &claims)
             }
-            ToMember::Late { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_closure(context, sender, &order_digest, dealer);
-                    }
-                }
-            }
-            ToMember::Lost { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_loss(context, sender, &order_digest, dealer);
-                    }
-                }
-            }
         }
         Ok(())
     }
@@ -280,8 +267,7 @@ impl GatewayCore {
                     context.failures.confirm_failure();
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
-                SyncAction::ConfirmClosure(digest, dealer) => dealers.confirm_closure(&digest, dealer),
-                SyncAction::EmitEvent(account, kind) => context.emit_event(account, kind, None),
+                SyncAction::ConfirmQuotes(keys) => dealers.confirm_quotes(context, keys),
                 SyncAction::SendControls => context.send_controls(),
                 SyncAction::ConfirmPage(version) => context.replicas.failures.confirm_page(version),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
@@ -293,10 +279,7 @@ impl GatewayCore {
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }
-            Completed::VerifiedQuoteRequests(requests) => dealers.handle_verified_requests(context, requests),
-            Completed::SignedQuotes(quotes) => {
-                quotes.into_iter().for_each(|quote| dealers.handle_signed_quote(context, quote))
-            }
+            Completed::Dealer(completion) => dealers.handle_completion(context, completion),
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
             }
@@ -324,23 +307,21 @@ impl GatewayCore {
 
     fn serve_allocations(&mut self) {
         let Self { context, orders, dealers, payments, .. } = self;
-        while let Some((account, allocations)) = context.accounts.poll_allocator(context.now_ms) {
+        while let Some((account, allocations)) = context.accounts.poll_allocator() {
             for allocation in allocations {
                 match allocation {
                     Allocation::Granted { holder, inputs } => match holder {
                         Holder::Order(nullifier) => orders.handle_grant(context, nullifier, &inputs),
-                        Holder::Quote(digest) => dealers.handle_grant(context, &digest, account, &inputs),
+                        Holder::Quote(id) => dealers.handle_allocation(context, id, inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
                     },
                     Allocation::Insufficient { holder } => match holder {
                         Holder::Order(nullifier) => orders.fail_order(context, nullifier, Failure::Unfunded),
-                        Holder::Quote(digest) => {
-                            dealers.handle_shortfall(context, &digest, account, Shortfall::Insufficient)
-                        }
+                        Holder::Quote(id) => dealers.handle_allocation(context, id, Vec::new()),
                         Holder::Payment(nullifier) => payments.handle_insufficient(context, &nullifier),
                     },
-                    Allocation::Split { asset, inputs, amounts } => {
-                        payments.start_split(context, account, asset, &inputs, &amounts)
+                    Allocation::Split { id, asset, inputs, amounts } => {
+                        payments.start_split(context, account, id, asset, &inputs, &amounts)
                     }
                 }
             }
@@ -358,7 +339,6 @@ impl GatewayCore {
                 dealers.decline_open_requests(context, account);
             }
             orders.handle_limits_change(context, account);
-            dealers.handle_limits_change(context, account);
         }
         let Context { now_ms, replicas, configuration, effects, .. } = context;
         // Another process may have held the lease meanwhile, and changed the controls.
@@ -373,7 +353,10 @@ impl GatewayCore {
         }
         self.advance_replicas();
         self.apply_ledger_updates();
-        self.dealers.spawn_verification_jobs(&mut self.context);
+        self.dealers.prepare_round(&mut self.context);
+        for (account, asset) in self.dealers.take_starved_assets() {
+            self.orders.yield_notes(&mut self.context, account, asset);
+        }
         let are_receipts_late =
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
         self.orders.advance(&mut self.context, are_receipts_late);
@@ -386,13 +369,9 @@ impl GatewayCore {
         if context.log.is_entry_due(context.now_ms) {
             orders.spawn_signing_jobs(context);
         }
-        dealers.share_overdue_notes(context);
-        dealers.send_timeouts(context);
-        dealers.send_heartbeats(context);
-        dealers.spawn_signing_jobs(context);
-        dealers.reply_to_callers(context);
+        dealers.finish_round(context);
         watcher.advance(context);
-        flush_log(context, orders, watcher);
+        flush_log(context, orders, dealers, watcher);
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
@@ -450,7 +429,7 @@ impl Core for GatewayCore {
             context.venues.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
             self.orders.price_requests.get_next_deadline_ms(),
-            self.dealers.get_next_deadline_ms(),
+            self.dealers.get_next_deadline_ms(context),
             self.watcher.get_next_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
@@ -466,7 +445,7 @@ impl Core for GatewayCore {
 
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {
         match envelope.decode() {
-            Ok(ToVenue::Responses(_) | ToVenue::Withheld(_) | ToVenue::Price(_)) => {
+            Ok(ToVenue::Responses(_) | ToVenue::Fundings(_) | ToVenue::Price(_)) => {
                 LeaseRequirement::Reservation
             }
             // The watcher challenges a claim whose decision it cannot fetch.

@@ -20,7 +20,6 @@ use super::{
 use crate::{
     api::FailedOrder,
     context::{Context, SyncAction, count_bytes},
-    dealers::EXPIRY_TOLERANCE_MS,
     failures::TagAliases,
     finished::{Fingerprint, Finished, Outcome, create_key},
     storage::LogRecord,
@@ -53,10 +52,8 @@ struct Page {
     /// Whether this page and the earlier ones include the failures that the log had before the first page.
     is_backfilled: bool,
     failures: Vec<FinalFailure>,
-    /// The latest expiry of an order whose request the writer has ended, or may end before its next write.
-    max_expiry_ms: u64,
-    /// The writer's [`Context::get_ledger_lag_ms`], from which a later process tells whether the ledger has halted since.
-    ledger_lag_ms: u64,
+    /// Two times that earlier releases have stored here, and that nothing reads.
+    reserved: [u64; 2],
     /// Those of `failures`. They are stored after the shard, so a delta has none.
     #[borsh(skip)]
     tag_aliases: TagAliases,
@@ -126,12 +123,6 @@ pub(crate) struct FailureReplicas {
     min_backfilled_number: u64,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
-    /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
-    pub is_log_outdated: bool,
-    /// The local time by which any earlier process had stopped. A standby can start before that.
-    pub takeover_ms: u64,
-    /// The latest expiry of an order whose request another disk may have ended, if the log is outdated.
-    pub max_unlogged_expiry_ms: u64,
     /// The [`Page::synced_version`] of the next write.
     synced_version: u64,
     /// Whether this process has completed a write.
@@ -339,16 +330,6 @@ impl Context {
         pages
     }
 
-    /// Returns the latest expiry of an order whose request the writer of `page` may have ended.
-    ///
-    /// It also answers in a halt without a quorum, while clients' estimates of ledger time run ahead and it cannot write.
-    fn compute_max_unlogged_expiry_ms(&self, page: &Page) -> u64 {
-        let ledger_time_ms = self.ledger.get_header().map_or(0, |header| header.ledger_time_ms);
-        let halted_ms = self.estimate_committee_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
-        let lead_ms = halted_ms.min(EXPIRY_TOLERANCE_MS);
-        page.max_expiry_ms.max(ledger_time_ms + lead_ms + self.get_attempt_lifetime_ms())
-    }
-
     /// Logs those of `aliases` that the disk lacks.
     fn adopt_aliases(&mut self, aliases: &TagAliases) {
         let mut has_new_alias = false;
@@ -362,7 +343,6 @@ impl Context {
 
     /// Continues from the last of `pages`.
     fn adopt_pages(&mut self, pages: Vec<(u64, Page)>) {
-        let max_expiry_ms = pages.last().map_or(0, |(_, page)| self.compute_max_unlogged_expiry_ms(page));
         let replicas = &mut self.replicas.failures;
         for (version, page) in pages {
             for failure in &page.failures {
@@ -376,13 +356,6 @@ impl Context {
                 }
             }
             replicas.version = version;
-            if page.synced_version > replicas.applied_version {
-                // Only the holder of the lease can read a register.
-                (replicas.is_log_outdated, replicas.takeover_ms) = (true, self.now_ms);
-            }
-            if replicas.is_log_outdated {
-                replicas.max_unlogged_expiry_ms = max_expiry_ms;
-            }
             replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
                 replicas.page = page;
@@ -442,15 +415,9 @@ impl Context {
     }
 
     fn start_write(&mut self, index: u16, version: u64, content: Page) {
-        // The next write completes within about half an interval of its start.
-        let max_expiry_ms =
-            (self.estimate_ledger_time_ms() + WRITE_INTERVAL_MS * 3 / 2 + self.get_attempt_lifetime_ms())
-                .max(self.answers.get_max_unquoted_expiry_ms())
-                .max(self.replicas.failures.max_unlogged_expiry_ms);
-        let ledger_lag_ms = self.get_ledger_lag_ms();
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
         let content =
-            Page { synced_version: replicas.synced_version, max_expiry_ms, ledger_lag_ms, ..content };
+            Page { synced_version: replicas.synced_version, ..content };
         // No failure precedes the first page, so it has a shard only if aliases follow.
         if index < FIRST_DELTA_INDEX && (content.number > 0 || !content.tag_aliases.is_empty()) {
             let shard = replicas.filter.get_shard(content.get_position());

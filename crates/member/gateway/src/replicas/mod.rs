@@ -32,7 +32,8 @@ pub(crate) struct ReplicaProgress {
     /// It is 0, so that a start reads every page, until every failure of the disk has a copy, and if the disk lacks
     /// overwritten pages.
     failures_version: u64,
-    is_log_outdated: bool,
+    /// Stored by log version 5, and never read.
+    reserved: bool,
 }
 
 pub(crate) struct Replicas {
@@ -62,7 +63,7 @@ impl Replicas {
             } else {
                 self.failures.applied_version
             },
-            is_log_outdated: self.failures.is_log_outdated,
+            reserved: false,
         })
     }
 
@@ -72,7 +73,6 @@ impl Replicas {
         self.controls.unreplicated_settings =
             progress.unreplicated_settings.into_iter().map(|setting| (setting, 0)).collect();
         self.failures.applied_version = progress.failures_version;
-        self.failures.is_log_outdated = progress.is_log_outdated;
         self.client.min_page_version = compute_page_version(progress.failures_version);
     }
 

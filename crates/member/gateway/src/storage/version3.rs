@@ -111,7 +111,8 @@ impl From<Checkpoint> for super::Checkpoint {
             claims: checkpoint.claims,
             own_claims: Vec::new(),
             attempt_inputs: Vec::new(),
-            answers: Default::default(),
+            legacy_answers: Default::default(),
+            quotes: Vec::new(),
         };
         Self { funds: super::CheckpointFunds { accounts, payments: Default::default() }, history }
     }

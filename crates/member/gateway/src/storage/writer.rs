@@ -120,6 +120,11 @@ impl LogWriter {
         (self.is_sync_requested || !self.changes.is_empty()).then_some(due_ms)
     }
 
+    /// Returns the time from which an entry keeps to [`MIN_ENTRY_INTERVAL_MS`].
+    pub fn get_next_entry_ms(&self) -> u64 {
+        self.next_entry_ms
+    }
+
     pub fn is_entry_due(&self, now_ms: u64) -> bool {
         self.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= now_ms)
     }

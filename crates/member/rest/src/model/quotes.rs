@@ -83,7 +83,7 @@ impl QuoteRequest {
             is_price_request: request.is_price_request,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
             settlement_date: request.settlement_date.to_string(),
-            deadline: format_time(now_ms + market.quote_timeout_ms),
+            deadline: format_time(request.deadline_unix_ms.unwrap_or(now_ms + market.quote_timeout_ms)),
         })
     }
 }
@@ -114,11 +114,11 @@ impl NewQuote {
     }
 }
 
-/// - `waiting`: the quote is sent as soon as enough of the dealer's notes are free.
-/// - `sent`: signed, so the ledger honours it until it expires.
+/// - `waiting`: no longer reported.
+/// - `sent`: signed, so it can trade until it expires.
 /// - `declined`: final. No price was signed.
 /// - `matched`: final. The ledger has accepted its trade.
-/// - `lost`: it cannot trade any more. `expired` follows.
+/// - `lost`: it cannot trade any more, because it was not awarded or the holdings no longer covered it. `expired` follows.
 /// - `expired`: final. The ledger can no longer honour it.
 /// - `late`: final. It came after the quote timeout, and cannot trade.
 #[derive(Serialize, ToSchema)]
@@ -135,8 +135,8 @@ pub(crate) enum QuoteStatus {
 
 mirror_enum!(
     /// - `dealer`: the dealer declined.
-    /// - `insufficient`: its settled holdings do not cover the quote.
-    /// - `reserved`: its holdings suffice, but trades that it has won hold them.
+    /// - `insufficient`: its settled holdings, less the trades that it has just won, do not cover the quote.
+    /// - `reserved`: no longer reported.
     /// - `kill_switch`, `size_limit`, `price_band`: one of its controls stopped the quote.
     /// - `client_limit`: the client has too many unfilled requests, or the ledger has refused its notes.
     DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended, ClientLimit }
@@ -163,7 +163,7 @@ impl Quote {
             QuoteState::Sent => (QuoteStatus::Sent, None),
             QuoteState::Declined(reason) => (QuoteStatus::Declined, Some(reason.into())),
             QuoteState::Matched => (QuoteStatus::Matched, None),
-            QuoteState::Lost => (QuoteStatus::Lost, None),
+            QuoteState::Lost | QuoteState::Shortfall => (QuoteStatus::Lost, None),
             QuoteState::Expired => (QuoteStatus::Expired, None),
             QuoteState::Late => (QuoteStatus::Late, None),
         };

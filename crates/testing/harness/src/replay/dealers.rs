@@ -48,7 +48,7 @@ fn create_event_record(member: MemberId, kind: EventKind) -> Option<HistoryRecor
         EventKind::Quote {
             request_id,
             order_alias,
-            state: state @ (QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_)),
+            state: state @ (QuoteState::Lost | QuoteState::Shortfall | QuoteState::Late | QuoteState::Declined(_)),
             ..
         } => Some(HistoryRecord::QuoteEnded { member, order_alias, request_id, state }),
         _ => None,
