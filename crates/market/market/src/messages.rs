@@ -185,6 +185,9 @@ pub enum ToMember {
     Requests(Vec<(PublicKey, Arc<Request>)>),
     /// To dealers, which answer each with [`ToVenue::Fundings`]. Several members may award one quote.
     Awards(Vec<Award>),
+    /// To winning dealers, as (order digest, dealer), from each member that signs their trades. After three such reports
+    /// a gateway takes its trade as certified.
+    Wins(Vec<(Digest, PublicKey)>),
     /// To clients, from a coordinator, and again after each `REPORT_INTERVAL_MS` while it waits.
     Overdue(Vec<OverdueReport>),
     /// To a gateway to which the sender has reported these dealers as overdue. Each has since answered another request

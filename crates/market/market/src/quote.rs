@@ -53,6 +53,8 @@ pub struct Quote {
     /// request's arrival, and at most `expiry_ms`. The quote cannot win if this is before both
     /// [`crate::AuctionTerms::min_quote_expiry_ms`] and the attempt's expiry.
     pub award_deadline_ms: u64,
+    /// The only valid [`QuoteAuthorization::max_wall_time_ms`] of its funding.
+    pub max_wall_time_ms: Option<u64>,
     /// Fresh for each quote. It salts the signed digest, and becomes [`QuoteTerms::dealer_secret`].
     pub dealer_secret: Secret,
     pub signature: Signature,
@@ -171,8 +173,16 @@ impl Response {
 /// A [`Response`] without its dealer and signature.
 #[derive(Clone, PartialEq, Eq)]
 pub enum UnsignedResponse {
-    Quote { prices: Vec<u64>, expiry_ms: u64, award_deadline_ms: u64, dealer_secret: Secret },
-    Decline { award_deadline_ms: u64 },
+    Quote {
+        prices: Vec<u64>,
+        expiry_ms: u64,
+        award_deadline_ms: u64,
+        max_wall_time_ms: Option<u64>,
+        dealer_secret: Secret,
+    },
+    Decline {
+        award_deadline_ms: u64,
+    },
     Timeout,
     VenueDecline(VenueId),
 }
@@ -188,8 +198,16 @@ impl UnsignedResponse {
     fn into_response(self, dealer: PublicKey) -> (Response, VenueId) {
         let signature = Signature([0; 64]);
         match self {
-            Self::Quote { prices, expiry_ms, award_deadline_ms, dealer_secret } => {
-                let quote = Quote { dealer, prices, expiry_ms, award_deadline_ms, dealer_secret, signature };
+            Self::Quote { prices, expiry_ms, award_deadline_ms, max_wall_time_ms, dealer_secret } => {
+                let quote = Quote {
+                    dealer,
+                    prices,
+                    expiry_ms,
+                    award_deadline_ms,
+                    max_wall_time_ms,
+                    dealer_secret,
+                    signature,
+                };
                 (Response::Quote(quote, None), 0)
             }
             Self::Decline { award_deadline_ms } => {
@@ -221,8 +239,12 @@ pub fn sign_responses(unsigned: Vec<(&SigningKey, Digest, UnsignedResponse)>) ->
 }
 
 fn compute_quote_content_digests<'a>(quotes: impl IntoIterator<Item = &'a Quote>) -> Vec<Digest> {
-    let contents = (quotes.into_iter())
-        .map(|quote| (&quote.dealer_secret, (&quote.prices, quote.expiry_ms, quote.award_deadline_ms)));
+    let contents = (quotes.into_iter()).map(|quote| {
+        (
+            &quote.dealer_secret,
+            (&quote.prices, quote.expiry_ms, quote.award_deadline_ms, quote.max_wall_time_ms),
+        )
+    });
     Secret::derive_digests("vireo/quote-content", contents)
 }
 

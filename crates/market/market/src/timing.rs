@@ -43,6 +43,10 @@ const _: () = assert!(AWARD_TIMEOUT_MS < MAX_WAIT_MS && 2 * HEARTBEAT_INTERVAL_M
 pub const FREE_WAIT_MS: u64 = 1_000;
 /// How long a member's report of an overdue dealer counts, unless the member withdraws it.
 pub const REPORT_LIFETIME_MS: u64 = 30_000;
+/// How much longer an attempt is valid on wall time than on ledger time, which slow blocks delay.
+pub const WALL_TIME_MARGIN_MS: u64 = 3_000;
+/// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
+pub const MATCH_GRACE_MS: u64 = 1_500;
 
 const _: () = assert!(REPORT_DELAY_MS < FREE_WAIT_MS && FREE_WAIT_MS < MAX_WAIT_MS);
 
@@ -50,5 +54,36 @@ const _: () = assert!(REPORT_DELAY_MS < FREE_WAIT_MS && FREE_WAIT_MS < MAX_WAIT_
 
 /// How long a dealer's gateway holds the notes of a funded quote that lacks a certificate.
 pub const UNCERTIFIED_HOLD_MS: u64 = MAX_WAIT_MS;
+/// After this time without a certificate, another member's waiting award takes a funded quote's notes.
+pub const PREEMPTION_DELAY_MS: u64 = 1_000;
+/// An award that gets its notes within this time is funded before [`AWARD_TIMEOUT_MS`]. It covers one split.
+pub const TIMELY_FUNDING_MS: u64 = 500;
+/// The time between two checks of the held notes.
+pub const HOLD_CHECK_INTERVAL_MS: u64 = 100;
+/// How much longer than a gateway's own orders its quotes may live, since estimates of ledger time differ.
+pub const EXPIRY_TOLERANCE_MS: u64 = 3_000;
+/// Requests are verified at multiples of this time, since eight cost about as much as one.
+pub const VERIFICATION_INTERVAL_MS: u64 = 8;
+/// An answer that comes this share of T after its request is synced at once, without waiting for its round.
+pub const URGENT_ANSWER_PERCENT: u64 = 25;
+/// The time in which a gateway that has missed a timer reads the answers that wait in its HTTP and FIX sockets.
+pub const ANSWER_CATCH_UP_MS: u64 = 100;
+/// How long a native program counts as connected after the answer to its poll, and after the gateway has caught up.
+pub const PROGRAM_GRACE_MS: u64 = 5_000;
+/// The same while its connection stays open, since an overload of either end can delay its next poll.
+pub const MAX_POLL_GAP_MS: u64 = 8_000;
+/// How long beyond T a price lasts if neither it nor the dealer's controls state a lifetime.
+pub const DEFAULT_PRICE_MARGIN_MS: u64 = 4_000;
+/// How long after its stated deadline a price is still taken, for its way through a front end.
+pub const EVENT_DELAY_MS: u64 = 100;
+/// The time in which a client's budget of unfilled requests is refilled.
+pub const UNFILLED_PERIOD_MS: u64 = 60_000;
+/// How long a client's requests for about the whole of a holding are counted.
+pub const BOUNDARY_PERIOD_MS: u64 = 600_000;
 
-const _: () = assert!(AWARD_TIMEOUT_MS < UNCERTIFIED_HOLD_MS);
+const _: () = assert!(TIMELY_FUNDING_MS + HOLD_CHECK_INTERVAL_MS < AWARD_TIMEOUT_MS);
+const _: () = assert!(AWARD_TIMEOUT_MS <= PREEMPTION_DELAY_MS && PREEMPTION_DELAY_MS < UNCERTIFIED_HOLD_MS);
+// An award whose dealer's own orders yield their notes is still funded within its attempt.
+const _: () = assert!(2 * AWARD_TIMEOUT_MS + HOLD_CHECK_INTERVAL_MS < MAX_WAIT_MS);
+const _: () = assert!(URGENT_ANSWER_PERCENT < NO_MATCH_DELAY_PERCENT && ANSWER_CATCH_UP_MS < REPORT_DELAY_MS);
+const _: () = assert!(PROGRAM_GRACE_MS <= MAX_POLL_GAP_MS && EVENT_DELAY_MS <= EXPIRY_TOLERANCE_MS);

@@ -187,6 +187,7 @@ pub fn check_funded_quote(
     let is_same_quote = authorization.dealer == quote.dealer
         && terms.prices == quote.prices
         && terms.dealer_secret == quote.dealer_secret
+        && authorization.max_wall_time_ms == quote.max_wall_time_ms
         && authorization.expiry_ms == quote.get_funding_expiry_ms(order.get_authorization());
     ensure(is_same_quote, VerificationError::FundingMismatch)?;
     let line_count = authorization.prices.len();
@@ -284,6 +285,7 @@ impl<'a> Verifier<'a> {
         match response {
             Response::Quote(quote, Some(QuoteFunding::Funded(funded))) => {
                 check_funded_quote(order, quote, funded)?;
+                funded.authorization.body.check_wall_time_bound(self.configuration.get_rules())?;
                 self.add_funding(&funded.authorization.body.inputs, &funded.terms.funding);
                 self.quotes.push((funded, *order_digest));
             }

@@ -78,6 +78,7 @@ pub fn create_funded_quotes(mut drafts: Vec<FundingDraft>) -> Vec<FundedQuote> {
             inputs: std::mem::take(&mut draft.funding.inputs),
             expiry_ms: draft.expiry_ms,
             terms_digest,
+            max_wall_time_ms: draft.quote.max_wall_time_ms,
         })
         .collect();
     let digests = compute_quote_digests(drafts.iter().map(|draft| &draft.order_digest).zip(&bodies));

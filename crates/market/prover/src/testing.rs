@@ -159,8 +159,14 @@ pub fn create_quote(
     rng: &mut impl CryptoRng,
 ) -> Response {
     let dealer_secret = Secret::generate(rng);
-    UnsignedResponse::Quote { prices, expiry_ms, award_deadline_ms: expiry_ms, dealer_secret }
-        .sign(&keys.signing_key, order_digest)
+    UnsignedResponse::Quote {
+        prices,
+        expiry_ms,
+        award_deadline_ms: expiry_ms,
+        max_wall_time_ms: None,
+        dealer_secret,
+    }
+    .sign(&keys.signing_key, order_digest)
 }
 
 /// Returns the answer to the award of the quote in `response`.

@@ -93,6 +93,10 @@ pub(crate) enum LogRecord {
     InputsReleased(Vec<Nullifier>),
     /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
     FailedOrderCancelled(Nullifier),
+    /// The settlement nodes' clocks have stepped, and the wall deadlines of the open orders with them.
+    ClockStepped {
+        delta_ms: i64,
+    },
     Quote(QuoteRecord),
 }
 
@@ -271,7 +275,13 @@ pub(crate) fn recover_state(
     parts.reverse();
     let checkpoint = parts.concat();
     if checkpoint_generation.is_some() {
-        restore_checkpoint(decode_checkpoint(checkpoint_version, &checkpoint)?, context, orders, dealers, watcher);
+        restore_checkpoint(
+            decode_checkpoint(checkpoint_version, &checkpoint)?,
+            context,
+            orders,
+            dealers,
+            watcher,
+        );
     }
     context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
     let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);
@@ -306,6 +316,7 @@ pub(crate) fn recover_state(
             LogRecord::DeadlineSet { nullifier, deadline_ms } => {
                 orders.restore_deadline(nullifier, deadline_ms)
             }
+            LogRecord::ClockStepped { delta_ms } => orders.shift_wall_deadlines(delta_ms),
             LogRecord::LegacyAnswer(_) => {}
             LogRecord::Quote(record) => dealers.restore_record(context, record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),

@@ -352,7 +352,8 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
             })
         }
     };
-    let deadline_ms = request.deadline_unix_ms.unwrap_or(context.get_market_time().0 + market.quote_timeout_ms);
+    let deadline_ms =
+        request.deadline_unix_ms.unwrap_or(context.get_market_time().0 + market.quote_timeout_ms);
     body.add_field(tag::EXPIRE_TIME, UtcTimestamp(deadline_ms))
         .add_counterparty(&request.client)
         .add_field(tag::TEXT, &request.reference)

@@ -50,7 +50,9 @@ impl Dealers {
             || (!self.client_limits.is_member_excluded(context.now_ms, sender, open.get_pair(dealer))
                 && self.is_open_to_venue(context, key, node.venue));
         let is_live = context.estimate_ledger_time_ms() < open.times.award_deadline_ms
-            && context.now_ms < open.times.local_award_deadline_ms;
+            && context.now_ms < open.times.local_award_deadline_ms
+            && (open.get_quote().and_then(|quote| quote.max_wall_time_ms))
+                .is_none_or(|bound_ms| context.get_wall_time_ms() < bound_ms);
         if !is_admitted || !is_live {
             return;
         }
@@ -66,7 +68,12 @@ impl Dealers {
                 self.apply_funding_actions(context);
             }
             (QuoteAction::RenewFunding, Some(id)) => {
-                if self.reservations.renew_hold(&mut context.accounts, context.now_ms, id, (sender, is_new_member)) {
+                if self.reservations.renew_hold(
+                    &mut context.accounts,
+                    context.now_ms,
+                    id,
+                    (sender, is_new_member),
+                ) {
                     self.send_funding(key, sender);
                 }
             }
@@ -132,9 +139,9 @@ impl Dealers {
     pub(super) fn apply_funding_actions(&mut self, context: &mut Context) {
         for action in self.reservations.take_actions() {
             match action {
-                FundingAction::Sign { dealer, attempts, inputs } => {
-                    attempts.into_iter().for_each(|digest| self.sign_funding(context, (digest, dealer), &inputs))
-                }
+                FundingAction::Sign { dealer, attempts, inputs } => attempts
+                    .into_iter()
+                    .for_each(|digest| self.sign_funding(context, (digest, dealer), &inputs)),
                 FundingAction::Distrust(pair) => self.client_limits.distrust_client(pair),
                 // The venue's reports may not have reached a gateway without its lease.
                 FundingAction::CountFailedMatch(..) if self.is_fenced => {}

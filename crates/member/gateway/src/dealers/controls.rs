@@ -5,10 +5,7 @@ use vireo_market::{MAX_AMOUNT, Market, RequestLine, compute_principal, convert_p
 use super::{Dealers, quote_state::Stage};
 use crate::{
     accounts::AccountIndex,
-    api::{
-        ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS,
-        Setting,
-    },
+    api::{ApiError, Controls, DealerLimits, DeclineReason, InstrumentLimits, MIN_QUOTE_MARGIN_MS, Setting},
     context::{CallResult, Caller, Context, create_argument_error},
 };
 

@@ -30,14 +30,25 @@ pub(super) struct AwardTerms {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hold {
     /// From `yield_ms` on, the dealer's own orders must yield their notes.
-    Waiting { since_ms: u64, yield_ms: u64 },
-    Uncertified { since_ms: u64, is_timely: bool },
+    Waiting {
+        since_ms: u64,
+        yield_ms: u64,
+    },
+    Uncertified {
+        since_ms: u64,
+        is_timely: bool,
+    },
     /// Another member's award has taken the notes. A certificate may still arrive in time.
-    Preempted { since_ms: u64, is_timely: bool },
+    Preempted {
+        since_ms: u64,
+        is_timely: bool,
+    },
     /// No certificate has arrived in time.
     Released,
     /// `has_blocked` is whether the notes have since kept another request from being quoted or funded.
-    Certified { has_blocked: bool },
+    Certified {
+        has_blocked: bool,
+    },
     /// An earlier process has funded the quote, and may have seen its certificate.
     Restored,
 }
@@ -101,7 +112,9 @@ impl Reservation {
     fn can_serve(&self, accounts: &Accounts, legs: &[(AssetId, u64)]) -> bool {
         let covers = |held: &[(AssetId, u64)]| {
             held.len() == legs.len()
-                && legs.iter().all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
+                && legs
+                    .iter()
+                    .all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
         };
         match self.hold {
             Hold::Waiting { .. } => covers(&self.legs),
@@ -129,7 +142,12 @@ impl Reservations {
     }
 
     /// Returns whether `dealer` may quote for `legs`.
-    pub fn check_holdings(&mut self, accounts: &Accounts, dealer: AccountIndex, legs: &[(AssetId, u64)]) -> bool {
+    pub fn check_holdings(
+        &mut self,
+        accounts: &Accounts,
+        dealer: AccountIndex,
+        legs: &[(AssetId, u64)],
+    ) -> bool {
         // An authorization needs an input of each asset that it delivers, even for an amount of zero.
         let is_short = |(asset, amount): &&(AssetId, u64)| {
             get_quotable_total(accounts, dealer, asset) < (*amount).max(1).into()
@@ -235,7 +253,9 @@ impl Reservations {
         let Some(reservation) = self.reservations.get_mut(&id) else { return false };
         let is_renewed = match reservation.hold {
             Hold::Uncertified { .. } => is_new_member,
-            Hold::Preempted { .. } | Hold::Released if !reservation.restore_inputs(accounts, id) => return false,
+            Hold::Preempted { .. } | Hold::Released if !reservation.restore_inputs(accounts, id) => {
+                return false;
+            }
             Hold::Preempted { .. } | Hold::Released => true,
             Hold::Waiting { .. } | Hold::Certified { .. } | Hold::Restored => false,
         };
@@ -263,7 +283,13 @@ impl Reservations {
     }
 
     /// Ends the part of the attempt `order_digest` in a reservation, and the reservation with its last attempt.
-    pub fn release_notes(&mut self, accounts: &mut Accounts, id: ReservationId, order_digest: Digest, ending: Ending) {
+    pub fn release_notes(
+        &mut self,
+        accounts: &mut Accounts,
+        id: ReservationId,
+        order_digest: Digest,
+        ending: Ending,
+    ) {
         let Some(reservation) = self.reservations.get_mut(&id) else { return };
         let (Reservation { pair, member, hold, .. }, holder) = (&*reservation, Holder::Quote(id));
         let allocator = accounts.update_allocator(pair.0);
@@ -300,12 +326,14 @@ impl Reservations {
                 reservation.hold = Hold::Waiting { since_ms, yield_ms: now_ms + AWARD_TIMEOUT_MS };
             }
         }
-        let yields = yielding_holdings.into_iter().map(|(dealer, asset)| FundingAction::YieldNotes(dealer, asset));
+        let yields =
+            yielding_holdings.into_iter().map(|(dealer, asset)| FundingAction::YieldNotes(dealer, asset));
         self.actions.extend(yields);
         let exhausted_holdings = std::mem::take(&mut self.exhausted_holdings);
         for (&id, reservation) in &mut self.reservations {
             let has_waiting_rival = || {
-                let mut members = reservation.list_holdings().filter_map(|holding| waiting_members.get(&holding));
+                let mut members =
+                    reservation.list_holdings().filter_map(|holding| waiting_members.get(&holding));
                 members.any(|members| members.iter().any(|member| *member != reservation.member))
             };
             let is_blocking =
@@ -315,7 +343,8 @@ impl Reservations {
                     if now_ms >= since_ms + UNCERTIFIED_HOLD_MS =>
                 {
                     if is_timely {
-                        self.actions.push(FundingAction::CountFailedMatch(reservation.member, reservation.pair));
+                        self.actions
+                            .push(FundingAction::CountFailedMatch(reservation.member, reservation.pair));
                     }
                     Hold::Released
                 }

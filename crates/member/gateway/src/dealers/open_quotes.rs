@@ -182,7 +182,8 @@ impl OpenQuotes {
     /// Makes `key` due at the award deadline and the expiry of its quote, if it has one.
     pub fn schedule_outcome(&mut self, key: QuoteKey) {
         let open = &self.quotes[&key];
-        let times_ms = open.get_quote().into_iter().flat_map(|quote| [quote.award_deadline_ms, quote.expiry_ms]);
+        let times_ms =
+            open.get_quote().into_iter().flat_map(|quote| [quote.award_deadline_ms, quote.expiry_ms]);
         let times_ms = times_ms.filter(|time_ms| *time_ms < open.get_order().expiry_ms);
         self.due_times.extend(times_ms.map(|time_ms| Reverse((time_ms, key))));
     }

@@ -44,7 +44,9 @@ fn compute_quantity_digest(quantities: impl Iterator<Item = Commitment>) -> Dige
 impl TradedRequests {
     pub fn contains(&self, dealer: AccountIndex, order: &OrderAuthorization) -> bool {
         !self.keys.is_empty()
-            && self.keys.contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
+            && self
+                .keys
+                .contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
     }
 
     fn insert_trade(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
@@ -60,12 +62,18 @@ impl TradedRequests {
 impl Dealers {
     /// Returns the funded quote about which `sender` may report.
     fn find_funded_quote(&mut self, sender: DecisionNode, key: &QuoteKey) -> Option<&mut OpenQuote> {
-        (self.quotes.get_mut(key))
-            .filter(|open| open.get_stage() == Stage::Funded && open.get_order().venues.contains(&sender.venue))
+        (self.quotes.get_mut(key)).filter(|open| {
+            open.get_stage() == Stage::Funded && open.get_order().venues.contains(&sender.venue)
+        })
     }
 
     /// Handles one member's report that it has signed the trades of `wins`, each an order digest and a dealer.
-    pub fn handle_wins(&mut self, context: &mut Context, sender: DecisionNode, wins: Vec<(Digest, PublicKey)>) {
+    pub fn handle_wins(
+        &mut self,
+        context: &mut Context,
+        sender: DecisionNode,
+        wins: Vec<(Digest, PublicKey)>,
+    ) {
         for (order_digest, dealer) in wins {
             if let Some(dealer) = context.accounts.find_account(&dealer)
                 && let Some(open) = self.find_funded_quote(sender, &(order_digest, dealer))
@@ -73,13 +81,23 @@ impl Dealers {
                 && let (Some(id), pair) = (open.reservation, open.get_pair(dealer))
             {
                 self.client_limits.record_match(pair);
-                self.reservations.record_certificate(&mut context.accounts, id, self.client_limits.is_trusted(pair));
+                self.reservations.record_certificate(
+                    &mut context.accounts,
+                    id,
+                    self.client_limits.is_trusted(pair),
+                );
             }
         }
     }
 
     /// Handles one node's notice of a match. The dealer is told only once the ledger has the trade.
-    pub fn handle_match(&mut self, context: &Context, sender: DecisionNode, notice: &SealedNotice, dealer: AccountIndex) {
+    pub fn handle_match(
+        &mut self,
+        context: &Context,
+        sender: DecisionNode,
+        notice: &SealedNotice,
+        dealer: AccountIndex,
+    ) {
         let (key, trade_digest) = ((notice.order_digest, dealer), notice.decision.decision.trade_digest);
         let Some(open) = self.find_funded_quote(sender, &key) else { return };
         let reports = open.reports.get_or_insert_default();
@@ -96,7 +114,10 @@ impl Dealers {
                 && let Some(open) = self.find_funded_quote(sender, &(order_digest, winner))
                 && sealed_prices.0.len() == count_cover_bytes(open.request.terms.lines.len())
             {
-                open.reports.get_or_insert_default().sealed_covers.insert((sender.venue, sender.index), sealed_prices);
+                open.reports
+                    .get_or_insert_default()
+                    .sealed_covers
+                    .insert((sender.venue, sender.index), sealed_prices);
             }
         }
     }
@@ -118,7 +139,8 @@ impl Dealers {
                 let assets = lines.flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset]);
                 let pair = open.get_pair(winner);
                 self.client_limits.record_trade(pair, &open.awarders, &open.request.terms.lines, assets);
-                let cover_prices = open.reports.as_ref().and_then(|reports| reports.open_cover_prices(effects));
+                let cover_prices =
+                    open.reports.as_ref().and_then(|reports| reports.open_cover_prices(effects));
                 self.report_state(context, key, state, cover_prices.unwrap_or_default());
             }
             if action != QuoteAction::None {
@@ -141,8 +163,9 @@ impl Dealers {
         dealer: AccountIndex,
     ) {
         for digest in self.matched_digests.list_digests(reference.trade_digest) {
-            let is_refused =
-                |open: &&mut OpenQuote| (open.get_order().attempt, open.get_order().client) == (attempt, reference.client);
+            let is_refused = |open: &&mut OpenQuote| {
+                (open.get_order().attempt, open.get_order().client) == (attempt, reference.client)
+            };
             let Some(open) = self.quotes.get_mut(&(digest, dealer)).filter(is_refused) else { continue };
             if open.apply_event(QuoteEvent::Refusal) != QuoteAction::ReleaseNotes {
                 continue;
@@ -157,9 +180,12 @@ impl Dealers {
             let pair = open.get_pair(dealer);
             match refusal {
                 Refusal::InputSpent if !is_halted => self.client_limits.record_refusal(context.now_ms, pair),
-                Refusal::DuplicateNullifier => {
-                    self.client_limits.record_duplicate(context, pair, reference.nullifier, open.get_order().expiry_ms)
-                }
+                Refusal::DuplicateNullifier => self.client_limits.record_duplicate(
+                    context,
+                    pair,
+                    reference.nullifier,
+                    open.get_order().expiry_ms,
+                ),
                 _ => self.client_limits.distrust_client(pair),
             }
             self.release_notes(context, (digest, dealer), Ending::Other);
@@ -178,7 +204,8 @@ impl Dealers {
         }
         self.apply_funding_actions(context);
         if self.recovery_end_ms.is_none() {
-            let has_history = context.accounts.iter().any(|account| account.get_wallet().get_event_count() > 0);
+            let has_history =
+                context.accounts.iter().any(|account| account.get_wallet().get_event_count() > 0);
             let end_ms = context.now_ms + context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS;
             self.recovery_end_ms = Some(if has_history { end_ms } else { 0 });
             self.restore_reservations(context);
@@ -189,9 +216,11 @@ impl Dealers {
     fn advance_quote(&mut self, context: &mut Context, key: QuoteKey, ledger_time_ms: u64) {
         let Some(open) = self.quotes.get(&key) else { return };
         let order_expiry_ms = open.get_order().expiry_ms;
-        let expiry_ms = open.get_quote().map_or(order_expiry_ms, |quote| quote.expiry_ms.min(order_expiry_ms));
+        let expiry_ms =
+            open.get_quote().map_or(order_expiry_ms, |quote| quote.expiry_ms.min(order_expiry_ms));
         // Another process, or a part of the log that this disk lacks, may have funded any other quote.
-        let is_exclusive = !self.is_fenced && open.times.received_ms.is_some_and(|time_ms| time_ms >= self.fenced_ms);
+        let is_exclusive =
+            !self.is_fenced && open.times.received_ms.is_some_and(|time_ms| time_ms >= self.fenced_ms);
         let events = [
             (open.times.award_deadline_ms, QuoteEvent::AwardDeadline, Ending::Other),
             (expiry_ms, QuoteEvent::Expiry, Ending::Expiry),
@@ -214,7 +243,13 @@ impl Dealers {
         }
     }
 
-    pub(super) fn report_state(&mut self, context: &mut Context, key: QuoteKey, state: QuoteState, covers: Vec<u64>) {
+    pub(super) fn report_state(
+        &mut self,
+        context: &mut Context,
+        key: QuoteKey,
+        state: QuoteState,
+        covers: Vec<u64>,
+    ) {
         let open = &self.quotes[&key];
         match open.request_id {
             // An earlier process has reported most of what a catch-up finds.
@@ -223,7 +258,8 @@ impl Dealers {
                 let cover_prices = (open.request.terms.lines.iter().zip(covers))
                     .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
                     .collect();
-                let event = EventKind::Quote { request_id, order_alias: open.order_alias, state, cover_prices };
+                let event =
+                    EventKind::Quote { request_id, order_alias: open.order_alias, state, cover_prices };
                 context.emit_event(key.1, event, None);
             }
             RequestId::AcceptedPrice(request_id) if state == QuoteState::Matched => {
@@ -237,6 +273,8 @@ impl Dealers {
 /// Answers the calls whose request has ended before its response was synced.
 fn reject_callers(context: &mut Context, open: &mut OpenQuote) {
     if let RequestId::Shown(request_id) = open.request_id {
-        open.callers.drain(..).for_each(|caller| context.send_reply(caller, Err(create_closed_error(&request_id))));
+        open.callers
+            .drain(..)
+            .for_each(|caller| context.send_reply(caller, Err(create_closed_error(&request_id))));
     }
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
     ACCEPTANCE_MARGIN_MS, InstrumentId, MAX_PRICE_LIFETIME_MS, MAX_REFERENCE_BYTES, Market, MemberRole,
-    PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine, messages::ToVenue,
- timing::{DEFAULT_PRICE_MARGIN_MS, EVENT_DELAY_MS, EXPIRY_TOLERANCE_MS},
+    PriceContent, PriceMessage, PriceOffer, PriceRequest, Request, RequestLine,
+    messages::ToVenue,
+    timing::{DEFAULT_PRICE_MARGIN_MS, EVENT_DELAY_MS, EXPIRY_TOLERANCE_MS},
 };
 use vireo_protocol::{Side, Signed, VenueId, limits::MAX_LINES_PER_ORDER};
 use vireo_runtime::Budgets;
@@ -380,7 +381,7 @@ impl Dealers {
             lines: lines.collect(),
             settlement_date: request.settlement_date,
             is_price_request: true,
-            deadline_unix_ms: Some(context.get_unix_time_ms() + answer_time_ms - EVENT_DELAY_MS),
+            deadline_unix_ms: Some(context.get_receipt_time_ms() + answer_time_ms - EVENT_DELAY_MS),
         };
         context.emit_event(dealer, EventKind::Request(event), None);
         let (removal_ms, offer) = (max_deadline_ms, PriceOffer { prices: Vec::new(), expiry_ms: 0 });
@@ -427,7 +428,10 @@ impl Dealers {
             self.client_limits.record_unfilled_request(context, received.pair);
         }
         open.request_id = RequestId::AcceptedPrice(request_id);
-        if self.answer_request(context, key, Some(QuoteCall { prices, lifetime_ms: Some(lifetime_ms) })).is_err() {
+        if self
+            .answer_request(context, key, Some(QuoteCall { prices, lifetime_ms: Some(lifetime_ms) }))
+            .is_err()
+        {
             self.decline_request(context, key, DeclineReason::SizeLimit);
         }
         true

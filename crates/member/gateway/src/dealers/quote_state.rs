@@ -110,7 +110,9 @@ impl Stage {
             (Funded | Refused, Event::Trade) => (Matched, Action::Report(QuoteState::Matched)),
             (Shown | Responding | Lost, Event::Trade)
             | (Quoted | Reserving | Funding | Shortfall, Event::Trade)
-            | (Quoted | Reserving | Funding | Funded, Event::OtherTrade) => (Superseded, Action::ReleaseNotes),
+            | (Quoted | Reserving | Funding | Funded, Event::OtherTrade) => {
+                (Superseded, Action::ReleaseNotes)
+            }
             (Quoted | Reserving | Funding | Funded | Shortfall | Lost | Refused, Event::Expiry) => {
                 (Expired, Action::Report(QuoteState::Expired))
             }
@@ -177,7 +179,8 @@ mod tests {
     fn sign_each_message_once_and_send_it_only_after_its_sync() {
         let mut sent_funding_count = 0;
         visit_steps(Stage::Shown, &mut Vec::new(), &mut |path, action| {
-            let has_event = |is_expected: fn(&QuoteEvent) -> bool| path.iter().any(|step| is_expected(&step.0));
+            let has_event =
+                |is_expected: fn(&QuoteEvent) -> bool| path.iter().any(|step| is_expected(&step.0));
             match action {
                 QuoteAction::SignResponse | QuoteAction::SignFunding => {
                     assert_eq!(path.iter().filter(|step| step.1 == action).count(), 1, "{path:?}")
@@ -201,7 +204,8 @@ mod tests {
         visit_steps(Stage::Shown, &mut Vec::new(), &mut |path, _| {
             let is_lost = (path.iter())
                 .any(|step| matches!(step.1, QuoteAction::Report(QuoteState::Lost | QuoteState::Shortfall)));
-            let is_funded = path.iter().any(|step| step.0 == QuoteEvent::FundingSynced { is_shortfall: false });
+            let is_funded =
+                path.iter().any(|step| step.0 == QuoteEvent::FundingSynced { is_shortfall: false });
             loss_count += usize::from(is_lost);
             assert!(!(is_lost && is_funded), "{path:?}");
         });

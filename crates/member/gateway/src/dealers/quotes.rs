@@ -8,6 +8,7 @@ use super::{
     Dealers,
     controls::{check_lifetime, find_broken_limit},
     funding::get_quotable_total,
+    latest_block::compute_quote_wall_bound_ms,
     quote_state::{QuoteAction, QuoteEvent, Stage},
     signing::UnsignedMessage,
 };
@@ -54,7 +55,8 @@ impl Dealers {
                 let line_count = open.request.terms.lines.len();
                 check_call(context, line_count, quote.as_ref())?;
                 let urgent_delay_ms = context.market.quote_timeout_ms * URGENT_ANSWER_PERCENT / 100;
-                let is_urgent = open.times.received_ms.is_some_and(|time_ms| time_ms + urgent_delay_ms <= context.now_ms);
+                let is_urgent =
+                    open.times.received_ms.is_some_and(|time_ms| time_ms + urgent_delay_ms <= context.now_ms);
                 self.answer_request(context, key, quote)?;
                 // A sequential program gives its next answer only after this reply, and has fallen behind.
                 self.signing_rounds.is_urgent |= is_urgent;
@@ -63,7 +65,9 @@ impl Dealers {
             (_, Some(Answer { state: QuoteState::Late, .. })) => {
                 check_call(context, open.request.terms.lines.len(), quote.as_ref())?
             }
-            (_, Some(first)) => check_repeated_answer(&request_id, (&first.prices, first.lifetime_ms), quote)?,
+            (_, Some(first)) => {
+                check_repeated_answer(&request_id, (&first.prices, first.lifetime_ms), quote)?
+            }
         }
         let open = &mut self.quotes[&key];
         let state = open.get_answer().and_then(|answer| open.get_stage().get_reply(answer.state));
@@ -75,7 +79,9 @@ impl Dealers {
 
     pub fn list_instruments(&self, dealer: AccountIndex, request_id: &Digest) -> CallResult {
         let instruments = match self.quotes.find_key(dealer, *request_id) {
-            Some(key) => Some(self.quotes[&key].request.terms.lines.iter().map(|line| line.instrument.clone()).collect()),
+            Some(key) => Some(
+                self.quotes[&key].request.terms.lines.iter().map(|line| line.instrument.clone()).collect(),
+            ),
             None => self.prices.list_instruments(dealer, request_id),
         };
         instruments.map(Reply::Instruments).map(Some).ok_or_else(|| create_closed_error(request_id))
@@ -109,25 +115,45 @@ impl Dealers {
         Ok(())
     }
 
-    fn check_legs(&mut self, context: &Context, key: QuoteKey, legs: &[(AssetId, u64)]) -> Option<DeclineReason> {
+    fn check_legs(
+        &mut self,
+        context: &Context,
+        key: QuoteKey,
+        legs: &[(AssetId, u64)],
+    ) -> Option<DeclineReason> {
         let (open, dealer) = (&self.quotes[&key], key.1);
         // Every leg is counted, so that the budget for one asset does not show the result for another.
         let admitted_legs = legs.iter().filter(|leg| {
             let holding = get_quotable_total(&context.accounts, dealer, &leg.0);
-            self.client_limits.admit_leg(context.now_ms, open.get_pair(dealer), &open.request.terms.lines, **leg, holding)
+            self.client_limits.admit_leg(
+                context.now_ms,
+                open.get_pair(dealer),
+                &open.request.terms.lines,
+                **leg,
+                holding,
+            )
         });
         if admitted_legs.count() < legs.len() {
             return Some(DeclineReason::ClientLimit);
         }
-        (!self.reservations.check_holdings(&context.accounts, dealer, legs)).then_some(DeclineReason::Insufficient)
+        (!self.reservations.check_holdings(&context.accounts, dealer, legs))
+            .then_some(DeclineReason::Insufficient)
     }
 
     pub(super) fn decline_request(&mut self, context: &mut Context, key: QuoteKey, reason: DeclineReason) {
-        self.sign_answer(context, key, Answer { prices: Vec::new(), lifetime_ms: None, state: QuoteState::Declined(reason) });
+        self.sign_answer(
+            context,
+            key,
+            Answer { prices: Vec::new(), lifetime_ms: None, state: QuoteState::Declined(reason) },
+        );
     }
 
     pub(super) fn time_out_request(&mut self, context: &mut Context, key: QuoteKey) {
-        self.sign_answer(context, key, Answer { prices: Vec::new(), lifetime_ms: None, state: QuoteState::Late });
+        self.sign_answer(
+            context,
+            key,
+            Answer { prices: Vec::new(), lifetime_ms: None, state: QuoteState::Late },
+        );
     }
 
     /// Queues the response for `answer`, unless the request has one.
@@ -137,7 +163,8 @@ impl Dealers {
             return;
         }
         let account = &context.accounts[key.1];
-        let lifetime_ms = answer.lifetime_ms.into_iter().chain(account.controls.limits.quote_lifetime_ms).min();
+        let lifetime_ms =
+            answer.lifetime_ms.into_iter().chain(account.controls.limits.quote_lifetime_ms).min();
         let lifetime_ms = lifetime_ms.unwrap_or(u64::MAX);
         let start_ms = match open.request_id {
             RequestId::AcceptedPrice(_) => context.estimate_ledger_time_ms(),
@@ -146,12 +173,20 @@ impl Dealers {
         let times = &mut open.times;
         let expiry_ms = times.max_expiry_ms.min(start_ms.saturating_add(lifetime_ms));
         times.award_deadline_ms = times.award_deadline_ms.min(expiry_ms);
-        times.local_award_deadline_ms = times.local_award_deadline_ms.min(context.now_ms.saturating_add(lifetime_ms));
+        times.local_award_deadline_ms =
+            times.local_award_deadline_ms.min(context.now_ms.saturating_add(lifetime_ms));
         let award_deadline_ms = times.award_deadline_ms;
         let response = match answer.state {
             QuoteState::Sent => {
                 let (prices, dealer_secret) = (answer.prices.clone(), Secret::generate(&mut context.rng));
-                UnsignedResponse::Quote { prices, expiry_ms, award_deadline_ms, dealer_secret }
+                let max_wall_time_ms = compute_quote_wall_bound_ms(context, lifetime_ms);
+                UnsignedResponse::Quote {
+                    prices,
+                    expiry_ms,
+                    award_deadline_ms,
+                    max_wall_time_ms,
+                    dealer_secret,
+                }
             }
             QuoteState::Late => UnsignedResponse::Timeout,
             _ => UnsignedResponse::Decline { award_deadline_ms },

@@ -15,7 +15,9 @@ use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, OrderAlias, QuoteState, Reply},
     context::{Completed, Context, SyncAction},
-    quote_records::{AnswerRecord, DealerCompletion, FundingRecord, QuoteKey, QuoteRecord, RequestId, SignedMessage},
+    quote_records::{
+        AnswerRecord, DealerCompletion, FundingRecord, QuoteKey, QuoteRecord, RequestId, SignedMessage,
+    },
     storage::LogRecord,
 };
 
@@ -49,7 +51,12 @@ impl Dealers {
     }
 
     /// Returns `None` if the request has ended while `message` was being signed.
-    fn create_record(&mut self, context: &Context, key: QuoteKey, message: SignedMessage) -> Option<QuoteRecord> {
+    fn create_record(
+        &mut self,
+        context: &Context,
+        key: QuoteKey,
+        message: SignedMessage,
+    ) -> Option<QuoteRecord> {
         let (open, (order_digest, dealer)) = (self.quotes.get_mut(&key)?, key);
         let account = &context.accounts[dealer];
         match (open.get_stage(), message) {
@@ -57,7 +64,8 @@ impl Dealers {
                 let mut answer = open.unsigned_answer.take()?;
                 // No new quote may leave after the reply to the kill switch.
                 if answer.state == QuoteState::Sent && account.controls.is_kill_switch_on {
-                    let decline = UnsignedResponse::Decline { award_deadline_ms: open.times.award_deadline_ms };
+                    let decline =
+                        UnsignedResponse::Decline { award_deadline_ms: open.times.award_deadline_ms };
                     response = decline.sign(&account.keys.signing_key, order_digest);
                     answer.state = QuoteState::Declined(DeclineReason::KillSwitch);
                 }
@@ -66,7 +74,12 @@ impl Dealers {
                 Some(QuoteRecord::Answered(open.answered.insert(record).clone()))
             }
             (Stage::Funding, SignedMessage::Funding(inputs, funding)) => {
-                let record = Arc::new(FundingRecord { order_digest, dealer: account.keys.get_account(), inputs, funding });
+                let record = Arc::new(FundingRecord {
+                    order_digest,
+                    dealer: account.keys.get_account(),
+                    inputs,
+                    funding,
+                });
                 Some(QuoteRecord::Funded(open.funded.insert(record).clone()))
             }
             _ => None,
@@ -112,7 +125,8 @@ impl Dealers {
         for key in self.quotes.list_keys(|_, open| open.answered.is_some()) {
             let open = &self.quotes[&key];
             let answered = open.answered.clone().expect("the request is answered");
-            let closure = QuoteRecord::Closed { order_digest: key.0, dealer: *answered.response.get_dealer() };
+            let closure =
+                QuoteRecord::Closed { order_digest: key.0, dealer: *answered.response.get_dealer() };
             records.push(QuoteRecord::Answered(answered));
             records.extend(open.funded.clone().map(QuoteRecord::Funded));
             records.extend(open.get_stage().is_closed().then_some(closure));
@@ -142,7 +156,12 @@ impl Dealers {
     }
 
     /// Adds a request whose response an earlier process has signed.
-    pub(super) fn insert_answered(&mut self, context: &Context, dealer: AccountIndex, record: Arc<AnswerRecord>) {
+    pub(super) fn insert_answered(
+        &mut self,
+        context: &Context,
+        dealer: AccountIndex,
+        record: Arc<AnswerRecord>,
+    ) {
         let (key, order) = ((record.order_digest, dealer), &record.request.authorization.body);
         let times = QuoteTimes {
             received_ms: None,
@@ -165,7 +184,12 @@ impl Dealers {
             let funded = self.quotes[&key].funded.clone().expect("a funded quote has a record");
             // No member is known, and a restored hold counts against none.
             let (award, related_ids) = self.create_award_terms(key, funded.dealer);
-            let id = self.reservations.restore_notes(&mut context.accounts, award, funded.inputs.clone(), related_ids);
+            let id = self.reservations.restore_notes(
+                &mut context.accounts,
+                award,
+                funded.inputs.clone(),
+                related_ids,
+            );
             self.quotes[&key].reservation = Some(id);
         }
     }

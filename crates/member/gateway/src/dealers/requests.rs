@@ -100,7 +100,10 @@ impl Dealers {
         let orders: Vec<_> = requests.iter().map(|(_, request)| &request.authorization.body).collect();
         let digests = compute_order_digests(context.configuration.get_network_id(), &orders);
         for ((dealer, request), digest) in requests.into_iter().zip(digests) {
-            self.handle_request(context, InboundQuoteRequest { sender, venue, key: (digest, dealer), request });
+            self.handle_request(
+                context,
+                InboundQuoteRequest { sender, venue, key: (digest, dealer), request },
+            );
         }
     }
 
@@ -217,7 +220,10 @@ impl Dealers {
                 Err(error) => {
                     tracing::debug!(sender = %inbound.sender, %error, "dropping an invalid request");
                     // No market update can explain these errors.
-                    if matches!(error, VerificationError::InvalidSignature | VerificationError::InvalidOpening) {
+                    if matches!(
+                        error,
+                        VerificationError::InvalidSignature | VerificationError::InvalidOpening
+                    ) {
                         let key = (inbound.sender, inbound.request.authorization.body.client);
                         self.forgery_budgets.spend_tokens(context.now_ms, key, FORGERY_BUDGET, 1);
                     }
@@ -238,8 +244,8 @@ impl Dealers {
         {
             return self.send_venue_decline(context, key, (sender, venue));
         }
-        // The client's gateway may have a change that this one lacks.
-        if context.may_cross_record_time(request) {
+        // The client's gateway may have a change that this one lacks. No correct client orders under rules 1.
+        if !context.configuration.get_rules().allows_date_bounds() || context.may_cross_record_time(request) {
             return push_deferred(&mut self.deferred_requests, inbound);
         }
         let window_ms = context.market.quote_timeout_ms + AWARD_WINDOW_MS;
@@ -247,10 +253,13 @@ impl Dealers {
         let times = QuoteTimes {
             received_ms: Some(context.now_ms),
             max_expiry_ms: order.expiry_ms.min(max_expiry_ms),
-            award_deadline_ms: start_ms.max(compute_signing_time_ms(context, request)).saturating_add(window_ms),
+            award_deadline_ms: start_ms
+                .max(compute_signing_time_ms(context, request))
+                .saturating_add(window_ms),
             local_award_deadline_ms: context.now_ms + window_ms,
         };
-        let is_too_short = max_expiry_ms < order.expiry_ms.min(self.latest_block.compute_min_expiry_ms(context));
+        let is_too_short =
+            max_expiry_ms < order.expiry_ms.min(self.latest_block.compute_min_expiry_ms(context));
         let is_counted = !self.is_uncounted_repeat(context, dealer, request);
         let stop_reason = (context.is_suspended(dealer).then_some(DeclineReason::Suspended))
             .or(context.accounts[dealer].controls.is_kill_switch_on.then_some(DeclineReason::KillSwitch))
@@ -285,13 +294,15 @@ impl Dealers {
     ///
     /// A client that holds an order back from its second venue must not get a later look at the same quote.
     pub(super) fn is_open_to_venue(&self, context: &Context, key: QuoteKey, venue: VenueId) -> bool {
-        let (open, max_age_ms) = (&self.quotes[&key], context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100);
+        let (open, max_age_ms) =
+            (&self.quotes[&key], context.market.quote_timeout_ms * NO_MATCH_DELAY_PERCENT / 100);
         let is_early = |received_ms| {
             context.now_ms < received_ms + max_age_ms && !context.accounts[key.1].controls.is_kill_switch_on
         };
         open.get_order().venues.contains(&venue)
             && context.is_venue_trusted(key.1, venue)
-            && (open.requesters.iter().any(|(_, other)| *other == venue) || open.times.received_ms.is_none_or(is_early))
+            && (open.requesters.iter().any(|(_, other)| *other == venue)
+                || open.times.received_ms.is_none_or(is_early))
     }
 
     /// Answers a further copy of the open request `key`.
@@ -303,7 +314,8 @@ impl Dealers {
         if !is_hidden_decline && !self.is_open_to_venue(context, key, requester.1) {
             return self.send_venue_decline(context, key, requester);
         }
-        if is_new && self.client_limits.is_member_excluded(context.now_ms, requester.0, open.get_pair(key.1)) {
+        if is_new && self.client_limits.is_member_excluded(context.now_ms, requester.0, open.get_pair(key.1))
+        {
             return;
         }
         let open = &mut self.quotes[&key];
@@ -315,9 +327,15 @@ impl Dealers {
         }
     }
 
-    pub(super) fn send_response(&mut self, context: &Context, key: QuoteKey, (node, venue): (PublicKey, VenueId)) {
+    pub(super) fn send_response(
+        &mut self,
+        context: &Context,
+        key: QuoteKey,
+        (node, venue): (PublicKey, VenueId),
+    ) {
         let record = self.quotes[&key].answered.as_ref().expect("a synced response has a record");
-        let is_hidden_decline = record.request_id == RequestId::Hidden && record.response.as_quote().is_none();
+        let is_hidden_decline =
+            record.request_id == RequestId::Hidden && record.response.as_quote().is_none();
         // The dealer may have excluded the venue since it asked.
         if is_hidden_decline || context.is_venue_trusted(key.1, venue) {
             self.responses.push(node, (key.0, record.response.clone()));
@@ -328,7 +346,8 @@ impl Dealers {
 
     /// Declines to one decision node, and stores nothing. No other venue accepts the decline, and it contradicts no response.
     fn send_venue_decline(&mut self, context: &Context, key: QuoteKey, (node, venue): (PublicKey, VenueId)) {
-        let response = UnsignedResponse::VenueDecline(venue).sign(&context.accounts[key.1].keys.signing_key, key.0);
+        let response =
+            UnsignedResponse::VenueDecline(venue).sign(&context.accounts[key.1].keys.signing_key, key.0);
         self.responses.push(node, (key.0, response));
     }
 }

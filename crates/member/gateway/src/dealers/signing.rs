@@ -34,7 +34,11 @@ impl SigningRounds {
 
     /// Returns when the next round starts, if the log takes its next entry at `next_entry_ms`.
     pub fn get_due_time_ms(&self, next_entry_ms: u64) -> Option<u64> {
-        (!self.tasks.is_empty() && self.running_count == 0).then_some(if self.is_urgent { 0 } else { next_entry_ms })
+        (!self.tasks.is_empty() && self.running_count == 0).then_some(if self.is_urgent {
+            0
+        } else {
+            next_entry_ms
+        })
     }
 
     pub fn start_round(&mut self) -> Vec<SigningTask> {
@@ -68,7 +72,9 @@ pub(super) fn sign_messages(tasks: Vec<SigningTask>) -> Vec<(QuoteKey, SignedMes
             }
         }
     }
-    signed.extend(response_keys.into_iter().zip(sign_responses(responses).into_iter().map(SignedMessage::Response)));
+    signed.extend(
+        response_keys.into_iter().zip(sign_responses(responses).into_iter().map(SignedMessage::Response)),
+    );
     let (funded_keys, parts): (Vec<_>, Vec<_>) = fundings.into_iter().unzip();
     let drafts = parts.into_iter().zip(&funded_records).map(|((keys, funding, memo_salt), record)| {
         let quote = record.response.as_quote().expect("only a quote is awarded");

@@ -16,10 +16,7 @@ use std::{
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
-use vireo_protocol::{
-    AssetId, Event, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed,
-    Submission,
-};
+use vireo_protocol::{AssetId, Event, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed, Submission};
 use vireo_prover::PaymentError;
 use vireo_wallet::{GroupId, Need, SplitId};
 
@@ -174,7 +171,9 @@ impl Payments {
             return;
         };
         let (code, message) = (ErrorCode::InsufficientFunds, "the settled holdings do not cover the payment");
-        if context.accounts[*account].get_funds().allocator.get_total(asset) < amounts.iter().sum::<u64>().into() {
+        if context.accounts[*account].get_funds().allocator.get_total(asset)
+            < amounts.iter().sum::<u64>().into()
+        {
             // Any earlier attempt at the same terms spends notes that the wallet lacks.
             self.finish_operation(context, nullifier, Err(ApiError::new(code, message)));
         } else {

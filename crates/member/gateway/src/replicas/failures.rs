@@ -194,7 +194,8 @@ impl Context {
         if replicas.exclusive_until_ms.take_if(|until_ms| *until_ms <= self.now_ms).is_some() {
             client.invalidate_versions();
         }
-        if !client.check_read_quorum() {
+        // No ledger event is applied before the first write, so the gateway has a wall time once it has caught up.
+        if !client.check_read_quorum() || self.clock.get_time_ms(self.now_ms).is_none() {
             replicas.next_write_ms = (self.now_ms + 1).next_multiple_of(WRITE_INTERVAL_MS);
             return;
         }
@@ -416,8 +417,7 @@ impl Context {
 
     fn start_write(&mut self, index: u16, version: u64, content: Page) {
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        let content =
-            Page { synced_version: replicas.synced_version, ..content };
+        let content = Page { synced_version: replicas.synced_version, ..content };
         // No failure precedes the first page, so it has a shard only if aliases follow.
         if index < FIRST_DELTA_INDEX && (content.number > 0 || !content.tag_aliases.is_empty()) {
             let shard = replicas.filter.get_shard(content.get_position());
