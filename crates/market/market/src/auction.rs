@@ -170,7 +170,7 @@ impl<'a> EligibleQuote<'a> {
         );
         let is_eligible = has_every_line
             && !cash.is_empty()
-            && order.is_firm(quote.award_deadline_ms.min(quote.expiry_ms))
+            && order.is_firm(quote.award_deadline_ms)
             && is_within_limits
             && is_funded(
                 &authorization.inputs,
@@ -191,6 +191,17 @@ impl Order {
 impl Auction {
     pub fn is_cancelled(&self) -> bool {
         self.waiver.is_some_and(|waiver| waiver.is_cancellation())
+    }
+
+    /// The responses must be in ascending order of dealer.
+    pub fn find_response(&self, dealer: &PublicKey) -> Option<&Response> {
+        let index = self.responses.binary_search_by(|response| response.get_dealer().cmp(dealer));
+        index.ok().map(|index| &self.responses[index])
+    }
+
+    /// Returns whether the client could trade on one of the quotes so far.
+    pub fn has_eligible_quote(&self) -> bool {
+        self.responses.iter().any(|response| EligibleQuote::new(&self.order, response).is_some())
     }
 
     /// Returns the named dealers that have neither responded nor been waived.
@@ -241,6 +252,11 @@ impl<'a> CompleteAuction<'a> {
     /// Returns the quote to award: the best one without a shortfall.
     pub fn find_best_quote(&self) -> Option<&'a Quote> {
         self.quotes.get(self.shortfall_count).map(|eligible| eligible.quote)
+    }
+
+    /// Returns whether [`Self::find_best_quote`] is funded.
+    pub fn has_winner(&self) -> bool {
+        self.get_ranking().is_ok()
     }
 
     /// Returns the dealers that rank before [`Self::find_best_quote`], and have signed a shortfall.

@@ -159,7 +159,8 @@ pub struct Award {
 pub struct OverdueReport {
     pub order_digest: Digest,
     /// Not waived, and without a valid response at T + `REPORT_DELAY_MS` after this member has asked them. With
-    /// `is_awarded`, the one dealer that has not answered its award by that time, nor within `AWARD_TIMEOUT_MS`.
+    /// `is_awarded`, the one dealer that has not answered its award within `AWARD_TIMEOUT_MS`. A silent dealer is
+    /// reported from T.
     pub dealers: DealerMask,
     pub is_awarded: bool,
 }
@@ -185,14 +186,11 @@ pub enum ToMember {
     Requests(Vec<(PublicKey, Arc<Request>)>),
     /// To dealers, which answer each with [`ToVenue::Fundings`]. Several members may award one quote.
     Awards(Vec<Award>),
-    /// To winning dealers, as (order digest, dealer), from each member that signs their trades. After three such reports
-    /// a gateway takes its trade as certified.
-    Wins(Vec<(Digest, PublicKey)>),
     /// To clients, from a coordinator, and again after each `REPORT_INTERVAL_MS` while it waits.
     Overdue(Vec<OverdueReport>),
-    /// To a gateway to which the sender has reported these dealers as overdue. Each has since answered another request
-    /// or award of that gateway's clients in time, so the reports no longer count for other attempts than their own.
-    Timely { dealers: Vec<PublicKey> },
+    /// To winning dealers, as (order digest, winner), from each signer of the trade once it holds the certificate. Three
+    /// reports show that the trade is certified, which its winner cannot tell from a notice.
+    Wins(Vec<(Digest, PublicKey)>),
     /// To the clients and the winning dealers of a certified batch.
     Matched { certificate: DecisionCertificate, notices: Vec<SealedNotice> },
     /// To clients, by order digest, from each signer of an auction without a trade. It has synced the result, has signed

@@ -44,7 +44,11 @@ pub enum VerificationError {
     InvalidPrice,
     #[error("the funding totals are malformed, or do not cover the dealer's legs")]
     InvalidFunding,
-    #[error("the funded quote differs from its quote in dealer, prices, dealer_secret or expiry_ms")]
+    #[error("the quote's award_deadline_ms is after its expiry_ms")]
+    InvalidDeadline,
+    #[error(
+        "the funded quote differs from its quote in dealer, prices, dealer_secret, expiry_ms or max_wall_time_ms"
+    )]
     FundingMismatch,
     #[error("a dealer has neither responded nor been waived, or the best quote lacks its funding")]
     IncompleteAuction,
@@ -166,13 +170,16 @@ fn check_order_fields(market: &Market, order: &Order, venue: VenueId) -> Result<
 /// Checks everything about a response to `order` but its signature and its funding.
 pub fn check_response(market: &Market, order: &Order, response: &Response) -> Result<(), VerificationError> {
     ensure(order.terms.dealers.contains(response.get_dealer()), VerificationError::DealerNotNamed)?;
-    let Some(Quote { dealer, prices, .. }) = response.as_quote() else { return Ok(()) };
+    let Some(Quote { dealer, prices, expiry_ms, award_deadline_ms, .. }) = response.as_quote() else {
+        return Ok(());
+    };
     let is_suspended = market.get_member_by_account(dealer).is_some_and(|dealer| dealer.is_suspended);
     ensure(!is_suspended, VerificationError::Suspended)?;
     let lines = &order.request.terms.lines;
     check_count("plaintext prices", prices.len(), lines.len(), lines.len())?;
     let is_exact = (lines.iter().zip(prices))
         .all(|(line, &price)| price != 0 && line.compute_signed_price(price) == Some(price));
+    ensure(award_deadline_ms <= expiry_ms, VerificationError::InvalidDeadline)?;
     ensure(is_exact && order.request.compute_cash(prices).is_some(), VerificationError::InvalidPrice)
 }
 

@@ -6,62 +6,44 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use vireo_crypto::{Commitment, Digest, MerkleTree, PublicKey, Secret, verify_each};
 use vireo_market::{
-    Auction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier, messages::QuotedPrices,
-    select_winners,
+    Auction, CompleteAuction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier,
+    create_matches, messages::QuotedPrices,
 };
 use vireo_protocol::{Decision, Nullifier, compute_decision_digests};
 use vireo_prover::{DerivedTrade, RankingWitness, SealedBatch, build_batch_tree, derive_trades};
 
-use crate::{committee::Committee, drop_copy::TradeTerms, peer::MissingNotes};
+use crate::{
+    auction_state::TrackedAuction, committee::Committee, context::Context, drop_copy::TradeTerms,
+    peer::MissingNotes,
+};
 
 /// One signed part of an auction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Part {
     Order,
-    /// By dealer, without the opening of its funding.
+    Waiver,
+    /// By dealer, without its funding.
     Response(PublicKey),
-    /// The opening of the funding of a dealer's quote. Only a quote that determines the outcome needs it, since a
-    /// loser's notes never reach the ledger. It is verified with every batch, and never recorded as verified.
     Funding(PublicKey),
 }
 
-/// An auction whose responses are in ascending order of dealer, with what is left to verify of it.
+/// An auction whose responses are in ascending order of dealer.
 #[derive(Clone)]
 pub(crate) struct BatchEntry {
     pub order_digest: Digest,
     pub auction: Arc<Auction>,
-    pub unverified_parts: Vec<Part>,
+    pub is_order_verified: bool,
 }
 
 impl BatchEntry {
-    pub fn new(order_digest: Digest, auction: Arc<Auction>) -> Self {
-        let responses = auction.responses.iter().map(|response| Part::Response(*response.get_dealer()));
-        let unverified_parts = [Part::Order].into_iter().chain(responses).collect();
-        Self { order_digest, auction, unverified_parts }
-    }
-
-    /// Returns the index of `dealer`'s response, or else the index at which to insert it.
-    pub fn find_response(&self, dealer: &PublicKey) -> Result<usize, usize> {
-        self.auction.responses.binary_search_by(|response| response.get_dealer().cmp(dealer))
-    }
-
-    pub fn get_response(&self, dealer: &PublicKey) -> Option<&Response> {
-        self.find_response(dealer).ok().map(|index| &self.auction.responses[index])
-    }
-
-    /// Marks as verified every part that `other` holds verified and unchanged.
-    pub fn inherit_verification(&mut self, other: &Self) {
-        let mut parts = std::mem::take(&mut self.unverified_parts);
-        parts.retain(|part| {
-            other.unverified_parts.contains(part)
-                || match part {
-                    Part::Order => self.auction.order != other.auction.order,
-                    Part::Response(dealer) | Part::Funding(dealer) => {
-                        self.get_response(dealer) != other.get_response(dealer)
-                    }
-                }
+    fn list_unverified_parts(&self) -> impl Iterator<Item = (&Self, Part)> {
+        let responses = self.auction.responses.iter().flat_map(|response| {
+            let dealer = *response.get_dealer();
+            [Some(Part::Response(dealer)), response.get_funding().map(|_| Part::Funding(dealer))]
         });
-        self.unverified_parts = parts;
+        let parts =
+            [(!self.is_order_verified).then_some(Part::Order), self.auction.waiver.map(|_| Part::Waiver)];
+        parts.into_iter().chain(responses).flatten().map(move |part| (self, part))
     }
 }
 
@@ -100,6 +82,8 @@ pub(crate) struct VerifiedAuction {
     pub outcome: Result<PublicKey, Unmatched>,
     /// See [`MissingNotes`].
     pub missing_note: Option<Nullifier>,
+    /// See [`CompleteAuction::list_shortfalls`].
+    pub shortfall_dealers: Vec<PublicKey>,
 }
 
 pub(crate) struct InvalidPart {
@@ -124,42 +108,46 @@ pub(crate) struct VerifiedBatch {
 pub(crate) fn verify_batch(
     committee: &Committee,
     entries: Vec<BatchEntry>,
-    _proposed_cash: &[Commitment],
     missing_notes: &MissingNotes,
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
-    let parts: Vec<_> = entries
-        .iter()
-        .flat_map(|entry| entry.unverified_parts.iter().map(move |part| (entry, *part)))
+    let parts: Vec<_> = entries.iter().flat_map(BatchEntry::list_unverified_parts).collect();
+    let mut invalid_parts = find_invalid_parts(committee, &parts, rng);
+    let (mut valid_entries, mut complete_auctions) = (Vec::new(), Vec::new());
+    for entry in &entries {
+        if !is_valid_entry(entry, &invalid_parts) {
+            continue;
+        }
+        let is_decidable = |complete: &CompleteAuction| {
+            complete.has_winner()
+                || complete.find_best_quote().is_none()
+                || missing_notes.contains_key(&entry.order_digest)
+        };
+        match CompleteAuction::new(&entry.auction).filter(is_decidable) {
+            Some(complete) => {
+                valid_entries.push(entry);
+                complete_auctions.push(complete);
+            }
+            None => invalid_parts.push(InvalidPart {
+                order_digest: entry.order_digest,
+                part: Part::Order,
+                error: VerificationError::IncompleteAuction,
+            }),
+        }
+    }
+    let outcomes: Vec<_> = (create_matches(&complete_auctions).into_iter().zip(&valid_entries))
+        .map(|(outcome, entry)| outcome.ok().filter(|_| !missing_notes.contains_key(&entry.order_digest)))
         .collect();
-    let mut invalid_parts = Vec::new();
-    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
 
-    let valid_entries: Vec<_> =
-        entries.iter().filter(|entry| is_valid_entry(entry, &invalid_parts)).collect();
-    let outcomes = select_winners(&Vec::from_iter(valid_entries.iter().map(|entry| &*entry.auction)));
-    let mut outcomes: Vec<_> = (valid_entries.into_iter().zip(outcomes))
-        .map(|(entry, outcome)| {
-            let is_funded = !missing_notes.contains_key(&entry.order_digest);
-            (entry, if is_funded { outcome } else { Err(entry.auction.get_no_match_reason()) })
-        })
-        .collect();
-    let parts: Vec<_> = outcomes
-        .iter()
-        .flat_map(|(entry, outcome)| list_funding_parts(entry, outcome.as_ref().ok()))
-        .collect();
-    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
-    outcomes.retain(|(entry, _)| is_valid_entry(entry, &invalid_parts));
-
-    let matches = outcomes.iter().flat_map(|(_, outcome)| outcome);
+    let matches = outcomes.iter().flatten();
     let derived_trades = derive_trades(&Vec::from_iter(matches));
     let sealed = SealedBatch::new(Vec::from_iter(derived_trades.iter().flatten()).into_iter());
     let mut derived_trades = derived_trades.into_iter();
 
     let (mut auctions, mut trades) = (Vec::with_capacity(entries.len()), Vec::with_capacity(entries.len()));
     let mut trade_terms = Vec::new();
-    for (entry, outcome) in outcomes {
-        let outcome = outcome.and_then(|matched| {
+    for ((entry, complete), matched) in valid_entries.into_iter().zip(&complete_auctions).zip(outcomes) {
+        let outcome = matched.ok_or_else(|| complete.get_no_match_reason()).and_then(|matched| {
             let derived = derived_trades.next().expect("each match has a result")?;
             let record = create_record(entry, &matched, derived);
             if committee.has_drop_copy {
@@ -177,6 +165,7 @@ pub(crate) fn verify_batch(
             auction: entry.auction.clone(),
             outcome,
             missing_note: missing_notes.get(&entry.order_digest).copied(),
+            shortfall_dealers: complete.list_shortfalls().collect(),
         });
     }
     VerifiedBatch {
@@ -191,12 +180,11 @@ pub(crate) fn verify_batch(
 
 /// Marks the order of each entry as verified, unless it is invalid.
 pub(crate) fn verify_orders(committee: &Committee, entries: &mut [BatchEntry], rng: &mut impl CryptoRng) {
-    let unverified = entries.iter().filter(|entry| entry.unverified_parts.contains(&Part::Order));
-    let parts: Vec<_> = unverified.map(|entry| (entry, Part::Order)).collect();
-    let mut invalid_parts = Vec::new();
-    find_invalid_parts(committee, &parts, rng, &mut invalid_parts);
-    for entry in entries.iter_mut().filter(|entry| is_valid_entry(entry, &invalid_parts)) {
-        entry.unverified_parts.retain(|part| *part != Part::Order);
+    let unverified = entries.iter().filter(|entry| !entry.is_order_verified);
+    let invalid_parts =
+        find_invalid_parts(committee, &Vec::from_iter(unverified.map(|entry| (entry, Part::Order))), rng);
+    for entry in entries {
+        entry.is_order_verified = is_valid_entry(entry, &invalid_parts);
     }
 }
 
@@ -204,26 +192,27 @@ fn is_valid_entry(entry: &BatchEntry, invalid_parts: &[InvalidPart]) -> bool {
     invalid_parts.iter().all(|invalid| invalid.order_digest != entry.order_digest)
 }
 
-/// Returns the funding of the winner, or of every quote if there is none.
-fn list_funding_parts<'a>(
-    entry: &'a BatchEntry,
-    matched: Option<&Match>,
-) -> impl Iterator<Item = (&'a BatchEntry, Part)> {
-    let quotes = entry.auction.responses.iter().filter_map(Response::as_quote);
-    (quotes.filter(move |quote| matched.is_none_or(|matched| std::ptr::eq(matched.winner.quote, *quote))))
-        .map(move |quote| (entry, Part::Funding(quote.authorization.body.dealer)))
+/// Returns whether no correct sender causes `error`. Other errors can follow from a market update that one side lacks.
+pub(crate) fn is_forgery(error: VerificationError) -> bool {
+    matches!(
+        error,
+        VerificationError::InvalidSignature
+            | VerificationError::InvalidOpening
+            | VerificationError::TermsMismatch
+    )
 }
 
-/// Verifies one response by itself, for the rare response that a proposal omits.
-pub(crate) fn is_valid_response(
-    committee: &Committee,
-    entry: &BatchEntry,
+/// Verifies one response with its funding, on the core's thread.
+pub(crate) fn verify_response(
+    context: &mut Context,
+    tracked: &TrackedAuction,
     response: &Response,
-    rng: &mut impl CryptoRng,
-) -> bool {
+) -> Result<(), VerificationError> {
+    let committee = &context.committee;
     let mut verifier = Verifier::new(&committee.configuration, &committee.market);
-    verifier.add_response(&entry.auction.order, &entry.order_digest, response, committee.venue).is_ok()
-        && verifier.verify(rng).is_ok()
+    verifier.add_response(tracked.get_order(), &tracked.order_digest, response, committee.venue)?;
+    verifier.add_quote_funding(tracked.get_order(), &tracked.order_digest, response)?;
+    verifier.verify(&mut context.rng)
 }
 
 /// Verifies `parts` together, and bisects them if that fails.
@@ -231,12 +220,13 @@ fn find_invalid_parts(
     committee: &Committee,
     parts: &[(&BatchEntry, Part)],
     rng: &mut impl CryptoRng,
-    invalid_parts: &mut Vec<InvalidPart>,
-) {
+) -> Vec<InvalidPart> {
     let results = verify_each(parts, |group| verify_parts(committee, group, rng));
-    invalid_parts.extend(parts.iter().zip(results).filter_map(|(&(entry, part), result)| {
-        Some(InvalidPart { order_digest: entry.order_digest, part, error: result.err()? })
-    }));
+    (parts.iter().zip(results))
+        .filter_map(|(&(entry, part), result)| {
+            Some(InvalidPart { order_digest: entry.order_digest, part, error: result.err()? })
+        })
+        .collect()
 }
 
 fn verify_parts(
@@ -245,18 +235,18 @@ fn verify_parts(
     rng: &mut impl CryptoRng,
 ) -> Result<(), VerificationError> {
     let mut verifier = Verifier::new(&committee.configuration, &committee.market);
-    for (entry, part) in parts {
-        let order = &entry.auction.order;
+    for (BatchEntry { order_digest, auction, .. }, part) in parts {
+        let order = &auction.order;
+        let get_response = |dealer| auction.find_response(dealer).expect("an entry holds each of its parts");
         match part {
-            Part::Order => verifier.add_order(order, &entry.order_digest, committee.venue)?,
+            Part::Order => verifier.add_order(order, order_digest, committee.venue)?,
+            Part::Waiver => {
+                auction.waiver.iter().for_each(|waiver| verifier.add_waiver(order, order_digest, waiver))
+            }
             Part::Response(dealer) => {
-                let response = entry.get_response(dealer).expect("an entry holds each of its parts");
-                verifier.add_signed_prices(order, &entry.order_digest, response, committee.venue)?;
+                verifier.add_response(order, order_digest, get_response(dealer), committee.venue)?
             }
-            Part::Funding(dealer) => {
-                let quote = entry.get_response(dealer).and_then(Response::as_quote);
-                verifier.add_quote_funding(quote.expect("an entry holds each of its parts"));
-            }
+            Part::Funding(dealer) => verifier.add_quote_funding(order, order_digest, get_response(dealer))?,
         }
     }
     verifier.verify(rng)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::{HashMap, HashSet};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
-use vireo_market::{Market, Order, check_order};
+use vireo_market::{Market, MemberRole, Order, check_order};
 use vireo_protocol::{
     Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
@@ -40,10 +40,6 @@ impl MemberSet {
         self.0 & (1 << member) != 0
     }
 
-    pub fn iter(self) -> impl Iterator<Item = MemberIndex> {
-        (0..VENUE_COMMITTEE_SIZE as MemberIndex).filter(move |member| self.contains(*member))
-    }
-
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
@@ -60,6 +56,8 @@ pub(crate) struct Committee {
     pub venue: VenueId,
     pub own_index: MemberIndex,
     pub own_key: PublicKey,
+    /// The accounts of the market's dealers.
+    pub dealers: Vec<PublicKey>,
     signing_key: SigningKey,
     gateways_by_account: HashMap<PublicKey, PublicKey>,
     gateways: HashSet<PublicKey>,
@@ -82,6 +80,7 @@ impl Committee {
             venue: slot.venue,
             own_index: slot.index as MemberIndex,
             own_key,
+            dealers: Vec::new(),
             signing_key,
             gateways_by_account: HashMap::default(),
             gateways: HashSet::default(),
@@ -94,6 +93,8 @@ impl Committee {
         self.gateways_by_account =
             market.members.iter().map(|member| (member.address.account, member.gateway)).collect();
         self.gateways = market.members.iter().map(|member| member.gateway).collect();
+        let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
+        self.dealers = dealers.map(|member| member.address.account).collect();
         self.market = market;
     }
 

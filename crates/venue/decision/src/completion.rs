@@ -7,8 +7,7 @@ use crate::{
     batch::{BatchEntry, VerifiedBatch},
     committee::MemberIndex,
     drop_copy::Archived,
-    losses::ScheduledReport,
-    peer::DealerMask,
+    no_trades::NoTrade,
 };
 
 pub(crate) type Effects = vireo_runtime::Effects<Completion>;
@@ -21,10 +20,9 @@ pub struct Completion(pub(crate) CompletionKind);
 pub(crate) enum CompletionKind {
     Verified(ProposalId, VerifiedBatch),
     OrdersVerified(Vec<BatchEntry>),
-    WatchesVerified { coordinator: MemberIndex, entries: Vec<BatchEntry>, dealer_masks: Vec<DealerMask> },
     Synced { root: Digest },
     CursorSynced,
-    LossesSynced(Vec<ScheduledReport>),
+    NoTradesSynced(Vec<NoTrade>),
     Defended(DefenceResult),
     Archived(anyhow::Result<Archived>),
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::PublicKey;
-use vireo_market::{Order, messages::MAX_ORDER_LIFETIME_MS};
+use vireo_market::{Order, timing::MAX_ORDER_LIFETIME_MS};
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::wire::Message;
 use vireo_runtime::Priority;
 
 use crate::{
+    auction_state::Time,
     committee::{Committee, MemberIndex},
     completion::{Completion, CompletionKind, Effects},
     delivery::Delivery,
@@ -72,6 +73,26 @@ impl Context {
             self.send(gateway, &MarketMessage::create_report(&self.committee.market));
         }
         is_outdated
+    }
+
+    /// Returns whether a publication during the auction has put `prices` outside the collar of `order`.
+    pub fn is_outside_new_collar(&mut self, order: &Order, prices: &[u64]) -> bool {
+        self.report_outdated_collar(order) && !self.committee.market.are_within_collars(order, prices)
+    }
+
+    /// Returns the clocks that the auction of `order` reads.
+    pub fn get_auction_time(&self, order: &Order) -> Time {
+        let (authorization, header) = (order.get_authorization(), self.disputes.get_header());
+        let ledger_time_ms = self.estimate_ledger_time_ms();
+        let wall_time_ms = header
+            .map_or(0, |header| header.wall_time_ms + ledger_time_ms.saturating_sub(header.ledger_time_ms));
+        let bound_remaining_ms = match authorization.date_bound {
+            Some(bound) if header.is_some_and(|header| bound.is_exceeded(header)) => 0,
+            Some(bound) => bound.max_wall_time_ms.saturating_sub(wall_time_ms),
+            None => u64::MAX,
+        };
+        let remaining_ms = authorization.expiry_ms.saturating_sub(ledger_time_ms).min(bound_remaining_ms);
+        Time { now_ms: self.now_ms, ledger_time_ms, wall_time_ms, remaining_ms }
     }
 
     pub fn check_expiry(&self, order: &Order) -> Result<(), ExpiryError> {

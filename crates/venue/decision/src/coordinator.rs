@@ -8,20 +8,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
 use vireo_crypto::{Digest, Signature};
-use vireo_market::{Auction, Response, messages::MAX_EXTENSION_MS};
+use vireo_market::{Auction, QuoteFunding};
 use vireo_protocol::limits::MAX_PROVED_VALUES;
 use vireo_rounds::{LatencyEstimator, ROUND_INTERVAL_MS};
 
 use crate::{
     auctioneer::Auctioneer,
     batch::{VerifiedBatch, verify_batch},
-    committee::{Committee, HONEST_WITNESS_COUNT, MemberIndex},
+    committee::{Committee, HONEST_WITNESS_COUNT, MemberIndex, MemberSet},
     completion::CompletionKind,
     context::Context,
     endorser::Endorser,
     notices::announce_batch,
-    peer::{MAX_AUCTIONS_PER_BATCH, MAX_PIPELINED_BATCHES, PeerMessage, RejectReason, VERIFY_FIRST_MS},
-    pending_batch::{MIN_RETRY_MS, Objectors, PendingBatch},
+    peer::{MAX_AUCTIONS_PER_BATCH, MAX_PIPELINED_BATCHES, PeerMessage, VERIFY_FIRST_MS},
+    pending_batch::{MIN_RETRY_MS, PendingBatch},
     signer_selector::SignerSelector,
 };
 
@@ -36,8 +36,8 @@ const MAX_LIGHT_RATE: u64 = 300;
 const MIN_WORKERS_FOR_FIXED_INTERVAL: usize = 6;
 /// A batch takes no further auction past this many encoded bytes.
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// How long beyond its signers' longest wait for dealers a batch is retried. A gateway's poll revives its auctions.
-const BATCH_TIMEOUT_MS: u64 = 2_000;
+/// How long a batch is retried. A gateway's poll revives its auctions.
+const BATCH_TIMEOUT_MS: u64 = 6_000;
 
 pub(crate) struct Coordinator {
     /// Closed auctions with their closing times, oldest first.
@@ -58,8 +58,11 @@ pub(crate) struct Coordinator {
 
 /// Returns an upper bound on the values that the auction's trade adds to a proven instruction batch.
 fn count_proved_values(auction: &Auction) -> usize {
-    let quotes = auction.responses.iter().filter_map(Response::as_quote);
-    let dealer_change_count = quotes.map(|quote| quote.terms.funding.len()).max().unwrap_or(0);
+    let change_counts = auction.responses.iter().map(|response| match response.get_funding() {
+        Some(QuoteFunding::Funded(funded)) => funded.terms.funding.len(),
+        Some(QuoteFunding::Shortfall(_)) | None => 0,
+    });
+    let dealer_change_count = change_counts.max().unwrap_or(0);
     let terms = &auction.order.terms;
     5 * terms.limits.len() + terms.funding.len() + dealer_change_count + terms.dealers.len()
 }
@@ -131,10 +134,7 @@ impl Coordinator {
     pub fn advance(&mut self, context: &mut Context, auctioneer: &mut Auctioneer, endorser: &mut Endorser) {
         let now_ms = context.now_ms;
         self.queue.extend(
-            auctioneer
-                .close_due_auctions(context, endorser.get_store())
-                .into_iter()
-                .map(|order_digest| (now_ms, order_digest)),
+            auctioneer.take_closed_auctions(context).into_iter().map(|order_digest| (now_ms, order_digest)),
         );
         for (batch_id, signature) in endorser.take_own_endorsements() {
             self.add_signature(now_ms, context.committee.own_index, batch_id, signature);
@@ -192,8 +192,8 @@ impl Coordinator {
             && let Some((_, order_digest)) = self.queue.front()
         {
             if let Some(tracked) = auctioneer.find_closed_auction(order_digest) {
-                byte_count += tracked.get_byte_count();
-                value_count += count_proved_values(&tracked.entry.auction);
+                byte_count += auctioneer.get_book().get_byte_count(order_digest);
+                value_count += count_proved_values(tracked.get_auction());
                 if !order_digests.is_empty()
                     && (byte_count > MAX_BATCH_BYTES || value_count > MAX_PROVED_VALUES)
                 {
@@ -217,15 +217,10 @@ impl Coordinator {
     ) {
         let (id, started_ms) = (self.next_batch_id, context.now_ms);
         let mut batch = PendingBatch::new(id, closed_ms, started_ms, is_contested);
-        for order_digest in &order_digests {
-            // A response that another member has supplied can give a closed auction its first winner.
-            if auctioneer.find_closed_auction(order_digest).is_some()
-                && !auctioneer.defer_until_checked(order_digest)
-            {
-                batch.add_auction(
-                    auctioneer.find_closed_auction(order_digest).expect("the auction was not deferred"),
-                );
-            }
+        for tracked in
+            order_digests.iter().filter_map(|order_digest| auctioneer.find_closed_auction(order_digest))
+        {
+            batch.add_auction(tracked);
         }
         if batch.entries.is_empty() {
             return;
@@ -234,7 +229,7 @@ impl Coordinator {
         context.spawn_job(move |committee, rng| {
             CompletionKind::Verified(
                 (committee.own_index, id),
-                verify_batch(committee, entries, &[], &missing_notes, rng),
+                verify_batch(committee, entries, &missing_notes, rng),
             )
         });
         let unverified_count = self.batches.values().filter(|batch| batch.root.is_none()).count();
@@ -273,9 +268,8 @@ impl Coordinator {
             auctioneer.handle_invalid_parts(context, &verified.invalid_parts);
         }
         for auction in &verified.auctions {
-            auctioneer.merge_if_tracked(context.now_ms, auction);
-            if endorser.has_winner_lost(auction) {
-                auctioneer.release_auction(&auction.order_digest);
+            if !endorser.can_sign(&context.committee, auction) {
+                auctioneer.end_auction(&auction.order_digest);
                 is_signable = false;
             }
         }
@@ -286,13 +280,7 @@ impl Coordinator {
         if !context.committee.list_peers().any(|member| batch.is_asked(member)) {
             self.propose_batch(context, &mut batch);
         }
-        endorser.endorse_batch(
-            context,
-            auctioneer,
-            (context.committee.own_index, batch_id),
-            verified,
-            &batch.report_times_ms,
-        );
+        endorser.endorse_batch(context, auctioneer, (context.committee.own_index, batch_id), verified);
         self.batches.insert(batch_id, batch);
         self.handle_objections(context, auctioneer, batch_id);
     }
@@ -320,7 +308,7 @@ impl Coordinator {
         if batch.objectors.len() < HONEST_WITNESS_COUNT {
             self.signers.record_certificate(&batch);
         }
-        batch.entries.iter().for_each(|entry| auctioneer.release_auction(&entry.order_digest));
+        batch.entries.iter().for_each(|entry| auctioneer.end_auction(&entry.order_digest));
         // A batch without a trade is not stored, and nobody needs its certificate.
         if let Some(signed) = endorser.get_store().get(&certificate.root) {
             announce_batch(context, signed, &certificate);
@@ -337,26 +325,12 @@ impl Coordinator {
         auctioneer: &mut Auctioneer,
         sender: MemberIndex,
         batch_id: u64,
-        rejections: Vec<(Digest, RejectReason)>,
+        order_digests: &[Digest],
     ) {
-        let Some(batch) = self.batches.get_mut(&batch_id).filter(|batch| !batch.faulty.contains(sender))
-        else {
-            return;
-        };
-        batch.objectors.insert(sender);
-        for (order_digest, reason) in rejections {
-            if batch.add_rejection(sender, order_digest, &reason)
-                && let RejectReason::Omitted(responses) = reason
-                && !responses.into_iter().all(|response| {
-                    auctioneer.handle_relayed_response(context, sender, order_digest, response)
-                })
-            {
-                tracing::warn!(sender, "a member returned an invalid response");
-                batch.faulty.insert(sender);
-                break;
-            }
+        if let Some(batch) = self.batches.get_mut(&batch_id) {
+            batch.add_refusal(sender, order_digests);
+            self.handle_objections(context, auctioneer, batch_id);
         }
-        self.handle_objections(context, auctioneer, batch_id);
     }
 
     /// It waits for this member's own verification, which finds the invalid parts of a refused auction.
@@ -382,7 +356,7 @@ impl Coordinator {
         }
         let batch = self.batches.get_mut(&batch_id).expect("the batch was not split");
         let age_ms = now_ms - batch.started_ms;
-        if age_ms < context.committee.market.quote_timeout_ms + MAX_EXTENSION_MS + BATCH_TIMEOUT_MS {
+        if age_ms < BATCH_TIMEOUT_MS {
             batch.is_contested |= batch.rejections.len() == batch.entries.len();
             batch.timer_ms = now_ms + (age_ms / 2).max(MIN_RETRY_MS);
             let members =
@@ -390,47 +364,34 @@ impl Coordinator {
             batch.send_proposal(context, members);
         } else {
             tracing::warn!(age_ms, "abandoning an uncertified batch");
-            batch.entries.iter().for_each(|entry| auctioneer.release_auction(&entry.order_digest));
+            batch.entries.iter().for_each(|entry| auctioneer.end_auction(&entry.order_digest));
             self.batches.remove(&batch_id);
         }
     }
 
     /// Replaces a batch by one for each set of objectors, so that a contested auction delays no other.
     ///
-    /// An auction that has gained a response is proposed anew, and one that no quorum can sign is dropped.
+    /// An auction that no quorum can sign is dropped.
     /// Returns `false`, and changes nothing, if the result would be the same batch.
     fn split_batch(&mut self, context: &mut Context, auctioneer: &mut Auctioneer, batch_id: u64) -> bool {
         let batch = &self.batches[&batch_id];
-        let (mut groups, mut dropped_digests) = (BTreeMap::<Objectors, Vec<Digest>>::new(), Vec::new());
-        let mut unchanged_count = 0;
+        let (mut groups, mut dropped_digests) = (BTreeMap::<MemberSet, Vec<Digest>>::new(), Vec::new());
         for entry in &batch.entries {
             let objectors = batch.rejections.get(&entry.order_digest).copied().unwrap_or_default();
-            match auctioneer.find_closed_auction(&entry.order_digest) {
-                Some(tracked) if tracked.entry.auction.responses.len() > entry.auction.responses.len() => {
-                    groups.entry(Objectors::default()).or_default().push(entry.order_digest);
-                }
-                Some(_) if objectors.refusing.len() < HONEST_WITNESS_COUNT => {
-                    groups.entry(objectors).or_default().push(entry.order_digest);
-                    unchanged_count += 1;
-                }
-                Some(_) => dropped_digests.push(entry.order_digest),
-                None => {}
+            if objectors.len() < HONEST_WITNESS_COUNT {
+                groups.entry(objectors).or_default().push(entry.order_digest);
+            } else {
+                dropped_digests.push(entry.order_digest);
             }
         }
-        if groups.len() == 1 && unchanged_count == batch.entries.len() {
+        if groups.len() == 1 && dropped_digests.is_empty() {
             return false;
         }
         let closed_ms = if batch.is_contested { context.now_ms } else { batch.closed_ms };
         self.batches.remove(&batch_id);
-        dropped_digests.iter().for_each(|order_digest| auctioneer.release_auction(order_digest));
+        dropped_digests.iter().for_each(|order_digest| auctioneer.end_auction(order_digest));
         for (objectors, order_digests) in groups {
-            self.start_batch(
-                context,
-                auctioneer,
-                order_digests,
-                closed_ms,
-                objectors != Objectors::default(),
-            );
+            self.start_batch(context, auctioneer, order_digests, closed_ms, objectors.len() > 0);
         }
         true
     }

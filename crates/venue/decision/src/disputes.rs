@@ -23,12 +23,10 @@ const PRUNE_INTERVAL_MS: u64 = 5_000;
 
 pub(crate) struct Disputes {
     ledger: LedgerClient,
-    /// Whether the ledger has been read up to a header that a quorum has shown to be recent.
-    pub is_complete: bool,
+    /// When the ledger was first read up to a header that a quorum had shown to be recent.
+    pub completed_ms: Option<u64>,
     /// Whether an earlier process of this member has followed the ledger.
     pub has_restarted: bool,
-    /// When the member caught up with the ledger, if it has restarted.
-    pub resumed_ms: Option<u64>,
     defender: Defender,
     /// The next sequence of the dispute stream.
     next_sequence: u64,
@@ -48,9 +46,8 @@ impl Disputes {
             ledger: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_venue()),
             defender: Defender::new(configuration.clone(), committee.venue, &own_key, seed)
                 .expect("a committee holds its member's key"),
-            is_complete: false,
+            completed_ms: None,
             has_restarted: false,
-            resumed_ms: None,
             next_sequence: 0,
             checkpoints: VecDeque::new(),
             logged_sequence: 0,
@@ -129,8 +126,7 @@ impl Disputes {
                 self.defender.handle_receipt(now_ms, receipt);
             }
             LedgerUpdate::Complete(header) => {
-                self.is_complete = true;
-                self.resumed_ms = self.resumed_ms.or(self.has_restarted.then_some(now_ms));
+                self.completed_ms.get_or_insert(now_ms);
                 self.defender.prune_witnesses(header.ledger_time_ms);
             }
             LedgerUpdate::Submission { .. } | LedgerUpdate::Withheld { .. } | LedgerUpdate::Read { .. } => {}

@@ -6,22 +6,23 @@
 
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
-use vireo_crypto::{Digest, Signature};
-use vireo_market::messages::CertificateRequest;
+use vireo_crypto::{Digest, PublicKey, Signature};
+use vireo_market::messages::{CertificateRequest, ToMember};
 use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE, wire::encode};
 use vireo_prover::DefenceBatch;
+use vireo_rounds::RoundQueues;
 
 use crate::{
     auctioneer::Auctioneer,
     batch::{VerifiedAuction, VerifiedBatch, build_decision_tree},
-    committee::{MemberIndex, StartError},
+    committee::{Committee, MemberIndex, StartError},
     completion::{Completion, CompletionKind, ProposalId},
     context::Context,
     drop_copy::{DropCopy, PERIOD_MS},
     log_entry::LogEntry,
-    losses::{Losses, ScheduledReport},
     missed_notices::MissedNotices,
-    notices::{report_covers, report_no_matches},
+    no_trades::{NoTrade, NoTrades},
+    notices::{report_covers, report_no_trades, report_shortfalls},
     peer::PeerMessage,
     store::Store,
 };
@@ -30,10 +31,14 @@ const FIRST_FETCH_DELAY_MS: u64 = 500;
 const FETCH_INTERVAL_MS: u64 = 2_000;
 /// A watcher that asks for a decision causes a fetch at once, but at most one for a batch in this time.
 const MIN_FETCH_INTERVAL_MS: u64 = 100;
+/// The least time between two reports of wins to one gateway.
+const WIN_INTERVAL_MS: u64 = 100;
 
 pub(crate) struct Endorser {
     store: Store,
-    losses: Losses,
+    no_trades: NoTrades,
+    /// As (order digest, winner), for the winners' gateways.
+    wins: RoundQueues<(Digest, PublicKey)>,
     pub drop_copy: DropCopy,
     pub missed_notices: MissedNotices,
     /// (local time at which to ask for the certificate, root)
@@ -49,15 +54,17 @@ impl Endorser {
         entries: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<Self, StartError> {
         let parameters = context.committee.configuration.parameters.clone();
-        let (losses, drop_copy, missed_notices, fetch_timers, own_endorsements) = Default::default();
+        let (no_trades, wins, drop_copy, missed_notices, fetch_timers, own_endorsements) = Default::default();
         let mut endorser = Self {
             store: Store::new(parameters.clone()),
-            losses,
+            no_trades,
+            wins,
             drop_copy,
             missed_notices,
             fetch_timers,
             own_endorsements,
         };
+        endorser.wins.interval_ms = WIN_INTERVAL_MS;
         let (mut dispute_sequence, mut entries) = (0, entries.into_iter().peekable());
         context.disputes.has_restarted = entries.peek().is_some();
         for (entry_index, entry) in entries.enumerate() {
@@ -78,8 +85,13 @@ impl Endorser {
                 Ok(LogEntry::DropCopy { period, trades }) => {
                     endorser.drop_copy.add_trades(period, trades.into_owned())
                 }
-                Ok(LogEntry::Losses(losses)) => {
-                    losses.iter().for_each(|loss| endorser.losses.record_loss(*loss))
+                Ok(LogEntry::Losses(_)) => {}
+                Ok(LogEntry::NoTrades(results)) => {
+                    for result in results.iter() {
+                        context.disputes.record_retention(result.expiry_ms);
+                        endorser.no_trades.insert(result);
+                        endorser.no_trades.mark_synced(result);
+                    }
                 }
                 Ok(LogEntry::MissedNotices { gateway, is_snapshot, notices }) => {
                     endorser.missed_notices.insert_notices(gateway, is_snapshot, notices.into_owned())
@@ -97,27 +109,39 @@ impl Endorser {
         &self.store
     }
 
-    pub fn has_winner_lost(&self, verified: &VerifiedAuction) -> bool {
-        self.losses.has_winner_lost(verified)
+    pub fn get_no_trades(&self) -> &NoTrades {
+        &self.no_trades
+    }
+
+    /// Returns `false` if this member has signed the opposite kind of result for the attempt, or cannot keep this one.
+    pub fn can_sign(&self, committee: &Committee, verified: &VerifiedAuction) -> bool {
+        let has_no_trade = self.no_trades.contains(&verified.order_digest);
+        let has_capacity = |gateway| self.no_trades.has_capacity(&gateway);
+        match verified.outcome {
+            Ok(_) => !has_no_trade,
+            Err(_) if self.store.list_trades(verified.order_digest).next().is_some() => false,
+            Err(_) => {
+                has_no_trade
+                    || committee.find_client_gateway(&verified.auction.order).is_some_and(has_capacity)
+            }
+        }
     }
 
     pub fn take_own_endorsements(&mut self) -> Vec<(u64, Signature)> {
         std::mem::take(&mut self.own_endorsements)
     }
 
-    /// Sends the no-match results of an acceptable batch, and signs its root as soon as its trades are on disk.
-    ///
-    /// `report_times_ms` has the time at which each auction's lost and late quotes are reported.
+    /// Logs the results of an acceptable batch, and signs its root as soon as its trades are on disk.
     pub fn endorse_batch(
         &mut self,
         context: &mut Context,
         auctioneer: &mut Auctioneer,
         id @ (coordinator, _): ProposalId,
         batch: VerifiedBatch,
-        report_times_ms: &[u64],
     ) {
         let VerifiedBatch { auctions, trades, trade_terms, sealed, root, .. } = batch;
-        report_no_matches(context, auctioneer, &auctions);
+        report_shortfalls(context, &auctions);
+        self.log_no_trades(context, auctioneer, &auctions);
         if !trades.is_empty() && self.store.get(&root).is_none() {
             let (trades, seal) = (Arc::<[_]>::from(trades), Some(sealed.seal));
             let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone(), seal });
@@ -140,7 +164,6 @@ impl Endorser {
             self.fetch_timers.insert((context.now_ms + FIRST_FETCH_DELAY_MS, root));
         }
         report_covers(context, &self.store, &auctions);
-        self.log_losses(context, &auctions, report_times_ms);
         let matched_auctions =
             auctions.into_iter().filter(|verified| verified.outcome.is_ok()).map(|verified| verified.auction);
         let expiry_ms = context.now_ms + context.committee.get_auction_retention_ms();
@@ -151,29 +174,39 @@ impl Endorser {
         }
     }
 
-    fn log_losses(&mut self, context: &mut Context, auctions: &[VerifiedAuction], report_times_ms: &[u64]) {
-        let (mut losses, mut reports) = (Vec::new(), Vec::new());
-        for (index, verified) in auctions.iter().enumerate() {
-            let winners = self.store.list_winners(verified.order_digest);
-            let report_ms = report_times_ms.get(index).copied().unwrap_or(0);
-            losses.extend(self.losses.record_auction(
-                &context.committee,
-                verified,
-                &winners,
-                report_ms,
-                &mut reports,
-            ));
+    /// A result that is already on disk is not sent again, since that would show a client when a later auction closed.
+    fn log_no_trades(
+        &mut self,
+        context: &mut Context,
+        auctioneer: &mut Auctioneer,
+        auctions: &[VerifiedAuction],
+    ) {
+        let mut results = Vec::new();
+        for verified @ VerifiedAuction { order_digest, auction, .. } in auctions {
+            if let (Err(reason), Some(gateway)) =
+                (&verified.outcome, context.committee.find_client_gateway(&auction.order))
+            {
+                let expiry_ms = auction.order.get_authorization().expiry_ms;
+                let result =
+                    NoTrade { order_digest: *order_digest, expiry_ms, gateway, reason: reason.clone() };
+                results.extend(self.no_trades.insert(&result).then_some(result));
+                auctioneer.record_no_trade(context.now_ms, verified);
+            }
         }
-        let Some(retention_ms) = losses.iter().map(|loss| loss.expiry_ms).max() else {
-            return self.losses.schedule_reports(reports);
-        };
-        context.disputes.record_retention(retention_ms);
-        let on_synced = Completion(CompletionKind::LossesSynced(reports));
-        context.effects.append_entry(encode(&LogEntry::Losses(losses.into())), retention_ms, Some(on_synced));
+        if let Some(retention_ms) = results.iter().map(|result| result.expiry_ms).max() {
+            let entry = encode(&LogEntry::NoTrades(Cow::Borrowed(&results)));
+            context.disputes.record_retention(retention_ms);
+            context.effects.append_entry(
+                entry,
+                retention_ms,
+                Some(Completion(CompletionKind::NoTradesSynced(results))),
+            );
+        }
     }
 
-    pub fn handle_synced_losses(&mut self, reports: Vec<ScheduledReport>) {
-        self.losses.schedule_reports(reports);
+    pub fn handle_synced_no_trades(&mut self, context: &mut Context, results: Vec<NoTrade>) {
+        results.iter().for_each(|result| self.no_trades.mark_synced(result));
+        report_no_trades(context, results);
     }
 
     pub fn handle_synced_batch(&mut self, context: &mut Context, root: Digest) {
@@ -225,6 +258,13 @@ impl Endorser {
                 retention_ms,
                 None,
             );
+            for trade in self.store.get(&certificate.root).iter().flat_map(|batch| batch.trades.iter()) {
+                if let Some(winner) = trade.get_winner()
+                    && let Some(gateway) = context.committee.find_gateway(&winner)
+                {
+                    self.wins.push(gateway, (trade.order_digest, winner));
+                }
+            }
         }
         if let Some(batch) = self.store.get(&certificate.root).filter(|batch| batch.sealed.is_some()) {
             batch.trades.iter().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
@@ -318,12 +358,12 @@ impl Endorser {
             }
         });
         self.missed_notices.send_due_probes(context);
-        self.losses.remove_expired(ledger_time_ms);
+        self.no_trades.remove_expired(ledger_time_ms);
     }
 
     pub fn advance(&mut self, context: &mut Context) {
         self.store.remove_old_auctions(context.now_ms);
-        self.losses.send_due_reports(context.now_ms, &mut context.effects.outbox);
+        self.wins.send_due_rounds(context.now_ms, &mut context.effects.outbox, ToMember::Wins);
         while let Some(&(timer_ms, root)) = self.fetch_timers.first() {
             let is_missing = self.store.is_uncertified(&root);
             if is_missing && context.now_ms < timer_ms {
@@ -339,6 +379,6 @@ impl Endorser {
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let fetch_ms = self.fetch_timers.first().map(|(timer_ms, _)| *timer_ms);
-        fetch_ms.into_iter().chain(self.losses.get_next_deadline_ms()).min()
+        fetch_ms.into_iter().chain(self.wins.get_next_deadline_ms()).min()
     }
 }

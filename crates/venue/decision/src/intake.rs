@@ -2,20 +2,26 @@
 
 use std::sync::Arc;
 
-use vireo_crypto::PublicKey;
+use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Order, check_order,
+    Order, Waiver, check_order,
     messages::{MAX_CREDIT, OrderRefusal, ToMember},
 };
 
-use crate::{auctioneer::Auctioneer, context::Context, notices::Notifier, store::Store};
+use crate::{
+    auction_state::{AuctionState, TrackedAuction},
+    auctioneer::Auctioneer,
+    context::Context,
+    endorser::Endorser,
+    notices::Notifier,
+};
 
 /// Gateways get no credit while a closed auction has waited this long for its certificate.
 pub(crate) const MAX_BACKLOG_MS: u64 = 500;
 /// From this multiple of [`MAX_BACKLOG_MS`], orders are refused whatever their credit.
 const REFUSAL_BACKLOG_RATIO: u64 = 3;
-pub(crate) const BUSY_RETRY_MS: u32 = 200;
-const MARKET_RETRY_MS: u32 = 50;
+const BUSY_RETRY_MS: u32 = 200;
+pub(crate) const MARKET_RETRY_MS: u32 = 50;
 
 /// What a gateway asks this member to do with an order, apart from repeating a known outcome.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,49 +37,88 @@ pub(crate) struct Intake<'a> {
     pub context: &'a mut Context,
     pub auctioneer: &'a mut Auctioneer,
     pub notifier: &'a mut Notifier,
-    pub store: &'a Store,
+    pub endorser: &'a Endorser,
     pub gateway: PublicKey,
     /// How long the oldest closed auction has waited for its certificate.
     pub backlog_ms: u64,
 }
 
 impl Intake<'_> {
-    pub fn handle_round(mut self, round: u64, orders: Vec<Arc<Order>>, assignment: Assignment) {
+    pub fn handle_round(
+        mut self,
+        round: u64,
+        orders: impl IntoIterator<Item = (Arc<Order>, Option<Waiver>)>,
+        assignment: Assignment,
+    ) {
         let credit = if self.is_over_share(MAX_BACKLOG_MS) { 0 } else { MAX_CREDIT };
-        self.context.send(self.gateway, &ToMember::Acknowledgement { round, credit });
-        for order in orders {
+        let silent_dealers = (assignment != Assignment::Leader)
+            .then(|| self.auctioneer.heartbeats.list_silent_dealers(self.context));
+        self.context.send(self.gateway, &ToMember::Acknowledgement { round, credit, silent_dealers });
+        for (order, waiver) in orders {
             if self.context.committee.find_client_gateway(&order) == Some(self.gateway) {
-                self.handle_order(Arc::unwrap_or_clone(order), assignment);
+                self.handle_order(Arc::unwrap_or_clone(order), waiver, assignment);
             }
         }
     }
 
-    fn handle_order(&mut self, order: Order, assignment: Assignment) {
-        let (gateway, now_ms) = (self.gateway, self.context.now_ms);
+    fn handle_order(&mut self, order: Order, waiver: Option<Waiver>, assignment: Assignment) {
+        let (gateway, no_trades) = (self.gateway, self.endorser.get_no_trades());
         let order_digest =
             order.get_authorization().compute_digest(self.context.committee.configuration.get_network_id());
-        if self.notifier.repeat_outcome(self.context, self.store, gateway, order_digest, &order) {
+        let waiver = waiver.filter(|waiver| waiver.order_digest == order_digest);
+        if self.notifier.repeat_outcome(
+            self.context,
+            self.endorser.get_store(),
+            gateway,
+            order_digest,
+            &order,
+        ) {
             return;
         }
-        let tracked = self.auctioneer.get_book().get(&order_digest);
-        if let Some(reason) = tracked.and_then(|tracked| tracked.no_match_reason.clone()) {
-            self.context.send(gateway, &ToMember::Unmatched(vec![(order_digest, reason)]));
+        if let Some(reason) = no_trades.find_synced_reason(&order_digest) {
+            self.context.send(gateway, &ToMember::Unmatched(vec![(order_digest, reason.clone())]));
         }
         if self.auctioneer.is_coordinating(&order_digest) {
-            return;
+            return self.auctioneer.handle_waivers(self.context, gateway, waiver);
         }
-        if let Err(refusal) = self.check_capacity(&order, assignment).and_then(|()| self.check_terms(&order))
+        let is_cancelled = waiver.is_some_and(|waiver| waiver.is_cancellation());
+        if let Err(refusal) =
+            self.check_capacity(&order, assignment, is_cancelled).and_then(|()| self.check_terms(&order))
         {
             self.context.metrics.count_refusal(&refusal);
             self.context.send(gateway, &ToMember::Refused { order_digest, refusal });
         } else if assignment != Assignment::Witness {
-            if let Some(auction) = self.store.find_auction(order_digest) {
-                self.auctioneer.restore_match(now_ms, order_digest, auction);
-            }
             let is_overdue = assignment == Assignment::Backup;
             self.context.metrics.takeover_count += u64::from(is_overdue);
-            self.auctioneer.open_auction(self.context, gateway, order_digest, order, is_overdue);
+            if let Some(tracked) = self.find_signed_auction(order_digest) {
+                self.auctioneer.propose_again(self.context.now_ms, gateway, tracked);
+            } else if is_cancelled || !no_trades.contains(&order_digest) {
+                self.auctioneer.open_auction(
+                    self.context,
+                    gateway,
+                    (order_digest, order),
+                    waiver,
+                    is_overdue,
+                );
+            }
         }
+    }
+
+    /// Returns the auction that this member has recently signed for the attempt, ready to propose.
+    fn find_signed_auction(&self, order_digest: Digest) -> Option<TrackedAuction> {
+        let (auction, missing_note) = match self.endorser.get_store().find_auction(order_digest) {
+            Some(auction) => (auction, None),
+            None => {
+                let tracked = self.auctioneer.get_book().get(&order_digest)?;
+                let AuctionState::Unmatched { missing_note } = tracked.get_state() else { return None };
+                (tracked.get_auction(), missing_note)
+            }
+        };
+        Some(TrackedAuction::from_signed(
+            order_digest,
+            auction.clone(),
+            AuctionState::Proposing { missing_note },
+        ))
     }
 
     /// Returns whether the backlog has reached `max_backlog_ms`, and the gateway has more than a minor share in it.
@@ -82,12 +127,19 @@ impl Intake<'_> {
             && !self.auctioneer.get_book().get_shares().has_minor_share(&self.gateway)
     }
 
-    fn check_capacity(&self, order: &Order, assignment: Assignment) -> Result<(), OrderRefusal> {
+    /// A cancellation only has to fit into memory, since it frees the client's notes and costs no dealer anything.
+    fn check_capacity(
+        &self,
+        order: &Order,
+        assignment: Assignment,
+        is_cancelled: bool,
+    ) -> Result<(), OrderRefusal> {
         let Context { committee, disputes, .. } = &*self.context;
-        let is_busy = self.is_over_share(REFUSAL_BACKLOG_RATIO * MAX_BACKLOG_MS)
+        let is_overloaded = self.is_over_share(REFUSAL_BACKLOG_RATIO * MAX_BACKLOG_MS)
             // A retired venue completes the auctions that it has opened, also through a backup.
             || (assignment == Assignment::Leader && !committee.configuration.is_venue_active(committee.venue))
-            || (order.get_authorization().is_claim_allowed && !disputes.get_defender().can_admit_claims())
+            || (order.get_authorization().is_claim_allowed && !disputes.get_defender().can_admit_claims());
+        let is_busy = (is_overloaded && !is_cancelled)
             || !self.auctioneer.get_book().get_shares().can_add_order(&self.gateway);
         if is_busy && assignment != Assignment::Witness {
             Err(OrderRefusal::Busy { retry_after_ms: BUSY_RETRY_MS })

@@ -4,15 +4,15 @@
 //! Any member coordinates the orders that a gateway sends to it, and gateways select a leader among the members.
 //! Each component uses only those that are listed before it:
 //!
-//! - The **auctioneer** asks the dealers, collects their responses and closes auctions.
+//! - The **auctioneer** asks the dealers, awards the best quote and closes auctions.
 //! - The **endorser** syncs an accepted batch, signs its Merkle root and stores its certificate.
 //! - The **signer** verifies another member's proposal, and derives the trades itself.
 //! - The **coordinator** proposes this member's closed auctions in batches.
 //!
-//! A signer accepts an auction only if every named dealer has responded, or if it has asked the missing dealers itself
-//! and its own wait has ended without a response. Between proposals it remembers only which quotes it has reported as
-//! lost, so no trade depends on what its disk holds.
+//! A signer accepts an auction only if it satisfies the rule of [`vireo_market::CompleteAuction`], so it has no timer
+//! and asks no dealer. It signs either trades or a no-trade result for an attempt, never both.
 
+mod auction_state;
 mod auctioneer;
 mod batch;
 mod book;
@@ -25,21 +25,20 @@ mod delivery;
 mod disputes;
 pub mod drop_copy;
 mod endorser;
-mod funding;
+mod heartbeats;
 mod intake;
-mod late_gateways;
 mod log_entry;
-mod losses;
 mod machine;
 mod metrics;
 mod missed_notices;
+mod no_trades;
 mod node;
+mod note_checks;
 mod note_reads;
 mod notices;
 pub mod peer;
 mod pending_batch;
 mod quotas;
-mod repeats;
 mod requests;
 mod signer;
 mod signer_selector;

@@ -9,8 +9,8 @@ use vireo_protocol::{Decision, DecisionCertificate};
 use vireo_prover::RankingWitness;
 
 use crate::{
-    batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms, losses::Loss,
-    missed_notices::CertifiedNotice,
+    batch::TradeRecord, committee::MemberIndex, drop_copy::TradeTerms, missed_notices::CertifiedNotice,
+    no_trades::NoTrade,
 };
 
 /// The discriminant is the format version: a changed layout takes a new one.
@@ -32,8 +32,8 @@ pub(crate) enum LogEntry<'a> {
         period: u64,
         trades: Cow<'a, [TradeTerms]>,
     } = 6,
-    /// Precedes the reports of these losses.
-    Losses(Cow<'a, [Loss]>) = 8,
+    /// Only earlier releases write it, and it is ignored.
+    Losses(Vec<(Digest, u64, u64)>) = 8,
     /// Oldest first. A snapshot replaces the gateway's earlier notices.
     MissedNotices {
         gateway: PublicKey,
@@ -42,6 +42,8 @@ pub(crate) enum LogEntry<'a> {
     } = 9,
     /// Earlier entries have the missed notices of every batch that expired before this ledger time.
     ExpiryCursor(u64) = 10,
+    /// Precedes the reports of these results.
+    NoTrades(Cow<'a, [NoTrade]>) = 11,
 }
 
 /// A trade of a batch with discriminant 4, which has no currency values and no padding.

@@ -7,7 +7,7 @@ use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{
     Market,
-    messages::{Heartbeat, OrderRefusal, ToMember, ToVenue},
+    messages::{Heartbeat, ToMember, ToVenue},
 };
 use vireo_market_sync::MarketCore;
 use vireo_metrics::Report;
@@ -143,7 +143,7 @@ impl DecisionCore {
                 if let Ok(Heartbeat { absent_dealers }) = envelope.decode()
                     && absent_dealers.len() <= context.committee.market.members.len()
                 {
-                    self.auctioneer.record_heartbeat(context.now_ms, peer, absent_dealers)
+                    self.auctioneer.heartbeats.record_heartbeat(context.now_ms, peer, absent_dealers)
                 }
             }
             Channel::BatchBody => {
@@ -160,16 +160,19 @@ impl DecisionCore {
             Channel::DropCopyResponse => {
                 self.endorser.drop_copy.handle_response(context.now_ms, &context.committee, envelope)
             }
-            Channel::LedgerResponse => match envelope.decode() {
-                Ok(LedgerResponse::Read { request_id, result }) if request_id >= MIN_REQUEST_ID => {
-                    self.auctioneer.handle_note_result(context, &peer, request_id, result);
+            Channel::LedgerResponse => {
+                match envelope.decode() {
+                    Ok(LedgerResponse::Read { request_id, result }) if request_id >= MIN_REQUEST_ID => {
+                        self.auctioneer.handle_note_result(context, &peer, request_id, result);
+                    }
+                    Ok(response) => {
+                        let updates = context.disputes.handle_response(context.now_ms, &peer, response);
+                        self.apply_ledger_updates(updates);
+                    }
+                    Err(_) => {}
                 }
-                Ok(response) => {
-                    let updates = context.disputes.handle_response(context.now_ms, &peer, response);
-                    self.apply_ledger_updates(updates);
-                }
-                Err(_) => {}
-            },
+                self.signer.review_held_batches(&mut self.context, &mut self.auctioneer, &mut self.endorser);
+            }
             _ => {}
         }
     }
@@ -178,36 +181,18 @@ impl DecisionCore {
         let takes_orders = self.is_serving() && self.context.committee.is_gateway(&sender);
         let Self { context, auctioneer, coordinator, endorser, notifier, .. } = self;
         let (round, orders, assignment) = match message {
-            ToVenue::Orders { round, orders } => (round, orders, Assignment::Leader),
-            ToVenue::Poll { round, backup_index, overdue_orders } => {
-                let is_backup = backup_index == context.committee.own_index;
+            ToVenue::Orders { round, orders } => {
+                (round, orders.into_iter().map(|order| (order, None)).collect(), Assignment::Leader)
+            }
+            ToVenue::Poll { round, backup_mask, overdue_orders } => {
+                let is_backup = backup_mask >> context.committee.own_index & 1 == 1;
                 (round, overdue_orders, if is_backup { Assignment::Backup } else { Assignment::Witness })
             }
-            ToVenue::Responses(responses) => {
-                return match context.committee.find_peer(&sender) {
-                    Some(member) => responses.into_iter().for_each(|(order_digest, response)| {
-                        auctioneer.handle_relayed_response(context, member, order_digest, response);
-                    }),
-                    None => auctioneer.handle_responses(context, sender, responses),
-                };
-            }
-            ToVenue::Withheld(timeouts) => {
-                return auctioneer.handle_withheld_timeouts(context, sender, timeouts);
-            }
+            ToVenue::Waivers(waivers) => return auctioneer.handle_waivers(context, sender, waivers),
+            ToVenue::Responses(responses) => return auctioneer.handle_responses(context, sender, responses),
+            ToVenue::Fundings(fundings) => return auctioneer.handle_fundings(context, sender, fundings),
             ToVenue::FetchDecisions { claims } => return self.serve_decisions(sender, claims),
             ToVenue::Price(message) => return relay_price(context, sender, message),
-            ToVenue::Revoking { order_digest } => {
-                let closed_client = (auctioneer.find_closed_auction(&order_digest))
-                    .map(|tracked| tracked.get_order().get_authorization().client)
-                    .or_else(|| Some(endorser.get_store().list_trades(order_digest).next()?.client));
-                if closed_client.and_then(|client| context.committee.find_gateway(&client)) == Some(sender) {
-                    context.send(sender, &ToMember::Refused { order_digest, refusal: OrderRefusal::Closed });
-                }
-                return auctioneer.await_revocation(context, sender, &order_digest);
-            }
-            ToVenue::Repeating { order_digest, cause } => {
-                return auctioneer.record_repeat(context, sender, order_digest, cause);
-            }
             ToVenue::Certificate(certificate) => {
                 if context.committee.get_venue().instruction_nodes.contains(&sender) {
                     endorser.handle_certificate(context, auctioneer, certificate);
@@ -217,8 +202,8 @@ impl DecisionCore {
         };
         // Without an acknowledgement, the gateway turns to another member.
         if takes_orders {
-            let (backlog_ms, store) = (coordinator.get_backlog_ms(context.now_ms), endorser.get_store());
-            Intake { context, auctioneer, notifier, store, gateway: sender, backlog_ms }
+            let backlog_ms = coordinator.get_backlog_ms(context.now_ms);
+            Intake { context, auctioneer, notifier, endorser, gateway: sender, backlog_ms }
                 .handle_round(round, orders, assignment);
         }
     }
@@ -249,21 +234,19 @@ impl DecisionCore {
                 endorser.handle_certificate(context, auctioneer, certificate)
             }
             _ if !context.committee.has_slot() => {}
-            PeerMessage::Proposal(_) | PeerMessage::Watch(_)
-                if !is_serving || !endorser.get_store().has_capacity(sender) => {}
+            PeerMessage::Proposal(_) if !is_serving || !endorser.get_store().has_capacity(sender) => {}
             // One of the two members has yet to read a change. The request is repeated until both have.
             PeerMessage::Endorsement { revision, .. } | PeerMessage::RootSignature { revision, .. }
                 if revision != context.committee.get_revision() => {}
             PeerMessage::Proposal(proposal) => signer.handle_proposal(context, sender, proposal, byte_count),
-            PeerMessage::Watch(watches) => signer.handle_watch(context, sender, watches),
             PeerMessage::SuspectedNotes { notes } => {
-                auctioneer.get_funding_mut().start_tallies(context.now_ms, notes)
+                auctioneer.note_checks.start_tallies(context.now_ms, notes)
             }
             PeerMessage::Endorsement { batch_id, signature, .. } => {
                 coordinator.add_signature(context.now_ms, sender, batch_id, signature)
             }
-            PeerMessage::Refusal { batch_id, rejections } => {
-                coordinator.handle_refusal(context, auctioneer, sender, batch_id, rejections)
+            PeerMessage::Refusal { batch_id, order_digests } => {
+                coordinator.handle_refusal(context, auctioneer, sender, batch_id, &order_digests)
             }
             PeerMessage::FetchCertificate { root } => {
                 endorser.handle_certificate_fetch(context, sender, root)
@@ -285,25 +268,9 @@ impl DecisionCore {
             CompletionKind::Verified(id, batch) => {
                 signer.handle_verified_proposal(context, auctioneer, endorser, id, batch)
             }
-            CompletionKind::OrdersVerified(entries) => {
-                auctioneer.handle_verified_orders(context.now_ms, entries)
-            }
-            CompletionKind::WatchesVerified { coordinator, entries, dealer_masks } => {
-                for (entry, dealers) in entries.into_iter().zip(dealer_masks) {
-                    if entry.unverified_parts.is_empty() && context.check_expiry(&entry.auction.order).is_ok()
-                    {
-                        auctioneer.watch_auction(
-                            context,
-                            coordinator,
-                            entry.order_digest,
-                            &entry.auction,
-                            dealers,
-                        );
-                    }
-                }
-            }
+            CompletionKind::OrdersVerified(entries) => auctioneer.handle_verified_orders(context, entries),
             CompletionKind::Synced { root } => endorser.handle_synced_batch(context, root),
-            CompletionKind::LossesSynced(reports) => endorser.handle_synced_losses(reports),
+            CompletionKind::NoTradesSynced(results) => endorser.handle_synced_no_trades(context, results),
             CompletionKind::CursorSynced => {}
             CompletionKind::Archived(result) => {
                 endorser.drop_copy.handle_archived(result, &mut context.effects)
@@ -319,9 +286,6 @@ impl DecisionCore {
         let context = &mut self.context;
         match context.committee.find_peer(&peer) {
             Some(member) => self.coordinator.handle_disconnect(context, member),
-            None if context.committee.is_gateway(&peer) => {
-                self.auctioneer.handle_disconnect(context.now_ms, peer)
-            }
             None => context.disputes.handle_disconnect(context.now_ms, &peer),
         }
     }
@@ -373,7 +337,7 @@ impl DecisionCore {
     fn check_catch_up(&mut self) {
         let Context { committee, disputes, .. } = &self.context;
         self.has_caught_up = self.has_caught_up
-            || (disputes.is_complete
+            || (disputes.completed_ms.is_some()
                 && !committee.market.is_behind(&committee.configuration)
                 && !committee.market.is_roll_due(disputes.get_header()));
     }
@@ -384,8 +348,7 @@ impl DecisionCore {
         if self.has_caught_up {
             self.endorser.drop_copy.advance_backfill(&mut self.context);
         }
-        let Self { context, auctioneer, coordinator, signer, endorser, .. } = self;
-        signer.review_due_batches(context, auctioneer, endorser);
+        let Self { context, auctioneer, coordinator, endorser, .. } = self;
         coordinator.advance(context, auctioneer, endorser);
         auctioneer.send_messages(context);
         endorser.advance(context);
@@ -399,7 +362,6 @@ impl DecisionCore {
         let deadlines = [
             self.auctioneer.get_next_deadline_ms(),
             self.coordinator.get_next_deadline_ms(),
-            self.signer.get_next_deadline_ms(),
             self.endorser.get_next_deadline_ms(),
             self.endorser.drop_copy.get_next_deadline_ms(),
             self.context.delivery.get_next_deadline_ms(),
@@ -416,7 +378,9 @@ impl Core for DecisionCore {
         self.run_with_effects(now_ms, effects, |core| match input {
             Input::Message(envelope) => core.handle_envelope(&envelope),
             Input::Connected(peer) => {
-                core.auctioneer.handle_connect(&core.context, peer);
+                if core.context.committee.is_gateway(&peer) {
+                    core.auctioneer.handle_connect(&mut core.context, peer);
+                }
                 core.endorser.missed_notices.handle_connect(&core.context, peer);
             }
             Input::Disconnected(peer) => core.handle_disconnect(peer),

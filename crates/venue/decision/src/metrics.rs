@@ -5,6 +5,7 @@ use vireo_metrics::{Counts, Histogram, Report};
 
 pub(crate) struct Metrics {
     pub takeover_count: u64,
+    pub overdue_count: u64,
     certified_count: u64,
     certification_latency: Histogram,
     refusals: Counts,
@@ -14,17 +15,19 @@ impl Metrics {
     pub fn new() -> Self {
         Self {
             takeover_count: 0,
+            overdue_count: 0,
             certified_count: 0,
             certification_latency: Histogram::new(),
-            refusals: Counts::new(&["busy", "invalid"]),
+            refusals: Counts::new(&["busy", "invalid", "incomplete", "expired"]),
         }
     }
 
     pub fn count_refusal(&mut self, refusal: &OrderRefusal) {
-        self.refusals.increment(if matches!(refusal, OrderRefusal::Busy { .. }) {
-            "busy"
-        } else {
-            "invalid"
+        self.refusals.increment(match refusal {
+            OrderRefusal::Busy { .. } => "busy",
+            OrderRefusal::Invalid { .. } => "invalid",
+            OrderRefusal::Incomplete => "incomplete",
+            OrderRefusal::QuoteExpired { .. } | OrderRefusal::ResponseExpired { .. } => "expired",
         });
     }
 
@@ -43,6 +46,11 @@ impl Metrics {
             "vireo_decision_takeovers",
             "Overdue auctions that this node took over",
             self.takeover_count,
+        );
+        report.add_counter(
+            "vireo_decision_overdue_reports",
+            "Reports of an auction that waits for a dealer",
+            self.overdue_count,
         );
         report.add_counters("vireo_decision_refusals", "Refused orders", "reason", self.refusals.iter());
         report.add_histogram(

@@ -11,11 +11,11 @@ use vireo_protocol::{DecisionCertificate, Memo, ProvedDecision, Signed};
 use vireo_prover::{NoticeKey, seal_cover, seal_quotes};
 
 use crate::{
-    auctioneer::Auctioneer,
     batch::{TradeRecord, VerifiedAuction},
     book::count_bytes,
     committee::Committee,
     context::Context,
+    no_trades::NoTrade,
     store::{SignedBatch, Store},
 };
 
@@ -70,28 +70,26 @@ pub(crate) fn announce_batch(context: &mut Context, batch: &SignedBatch, certifi
     }
 }
 
-/// Tells the clients of those of `auctions` that have no trade.
-pub(crate) fn report_no_matches(
-    context: &mut Context,
-    auctioneer: &mut Auctioneer,
-    auctions: &[VerifiedAuction],
-) {
-    let mut results = BTreeMap::<_, Vec<_>>::new();
-    for verified @ &VerifiedAuction { order_digest, .. } in auctions {
-        if let Err(reason) = &verified.outcome
-            && let Some(gateway) = context.committee.find_client_gateway(&verified.auction.order)
-        {
-            // This report does not depend on the other dealers' responses.
-            if auctioneer.record_no_match(context, verified, reason.clone()) {
-                context.send(
-                    gateway,
-                    &ToMember::Refused { order_digest, refusal: OrderRefusal::DealerDisconnected },
-                );
-            }
-            results.entry(gateway).or_default().push((order_digest, reason.clone()));
+pub(crate) fn report_no_trades(context: &mut Context, results: Vec<NoTrade>) {
+    let mut reports = BTreeMap::<_, Vec<_>>::new();
+    for NoTrade { order_digest, gateway, reason, .. } in results {
+        reports.entry(gateway).or_default().push((order_digest, reason));
+    }
+    reports.into_iter().for_each(|(gateway, results)| context.send(gateway, &ToMember::Unmatched(results)));
+}
+
+/// Tells each client which dealers had a better quote than its winner, and did not fund it.
+pub(crate) fn report_shortfalls(context: &mut Context, auctions: &[VerifiedAuction]) {
+    let mut reports = BTreeMap::<_, Vec<_>>::new();
+    for verified in auctions.iter().filter(|verified| !verified.shortfall_dealers.is_empty()) {
+        if let Some(gateway) = context.committee.find_client_gateway(&verified.auction.order) {
+            let shortfalls = verified.shortfall_dealers.iter().map(|dealer| (verified.order_digest, *dealer));
+            reports.entry(gateway).or_default().extend(shortfalls);
         }
     }
-    results.into_iter().for_each(|(gateway, results)| context.send(gateway, &ToMember::Unmatched(results)));
+    reports
+        .into_iter()
+        .for_each(|(gateway, shortfalls)| context.send(gateway, &ToMember::Shortfalls(shortfalls)));
 }
 
 /// Sends each winner the second-best prices of its auction, if the market shows them.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Signature};
-use vireo_market::{Auction, Order, Response};
+use vireo_market::Auction;
 use vireo_protocol::{
     DecisionCertificate, Nullifier, Revision,
     wire::{Channel, Message},
@@ -17,25 +17,8 @@ pub const MAX_PIPELINED_BATCHES: usize = 4;
 /// After an invalid part, a coordinator verifies each batch before it proposes it for this long.
 pub const VERIFY_FIRST_MS: u64 = 10_000;
 
-/// A bit for each index into the dealers of an order.
-pub type DealerMask = u64;
-
 /// By order digest, an input note of the client that is spent or does not exist. Such an auction has no winner.
 pub type MissingNotes = BTreeMap<Digest, Nullifier>;
-
-/// Why a member does not sign one auction of a proposal.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum RejectReason {
-    /// The member's own timer is still running. It keeps the proposal, and reviews it again at the timeout.
-    Early,
-    /// The auction omits these valid responses, which the member received in time.
-    Omitted(Vec<Response>),
-    /// The member holds a certificate or too many signed trades for the order, or has reported the winning quote as lost,
-    /// or the attempt as without a trade.
-    Decided,
-    /// The auction fails verification, its order has expired or expires too late, or its missing note exists.
-    Invalid,
-}
 
 /// Closed auctions. The decisions of those that match, in order, and their seal are the leaves of the root to sign.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,15 +28,11 @@ pub struct Proposal {
     pub is_verified: bool,
     pub auctions: Vec<Arc<Auction>>,
     pub missing_notes: MissingNotes,
-    /// For each auction, the time from this message until its lost and late quotes are reported.
-    pub report_delays_ms: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
     Proposal(Proposal),
-    /// Orders that the sender expects to propose without the responses of some dealers, which each recipient then asks.
-    Watch(Vec<(Order, DealerMask)>),
     /// Notes that the sender expects to propose as missing, by order digest, so that no signer checks them only then.
     SuspectedNotes {
         notes: Vec<(Digest, Nullifier)>,
@@ -64,10 +43,11 @@ pub enum PeerMessage {
         revision: Revision,
         signature: Signature,
     },
-    /// Rejections by order digest. The sender would sign the rest of the proposal.
+    /// The sender would sign the rest of the proposal. Each of these auctions is invalid, has expired, lacks a note that
+    /// exists, or contradicts a result or a certificate that the sender holds.
     Refusal {
         batch_id: u64,
-        rejections: Vec<(Digest, RejectReason)>,
+        order_digests: Vec<Digest>,
     },
     Certificate(DecisionCertificate),
     /// Asks for the certificate of a root that the sender has signed.

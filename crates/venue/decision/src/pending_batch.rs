@@ -3,34 +3,23 @@
 use std::collections::BTreeMap;
 
 use vireo_crypto::{Digest, Signature};
-use vireo_market::messages::NO_MATCH_MARGIN_MS;
 use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE};
 
 use crate::{
+    auction_state::{AuctionState, TrackedAuction},
     batch::BatchEntry,
-    book::{FundingState, TrackedAuction},
     committee::{MemberIndex, MemberSet, Signatures},
     context::Context,
-    peer::{MissingNotes, PeerMessage, Proposal, RejectReason},
+    peer::{MissingNotes, PeerMessage, Proposal},
 };
 
 pub(crate) const MIN_RETRY_MS: u64 = 250;
-
-/// The members that object to one auction.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Objectors {
-    /// They sign once their timers run out.
-    deferring: MemberSet,
-    pub refusing: MemberSet,
-}
 
 #[derive(Default)]
 pub(crate) struct PendingBatch {
     id: u64,
     pub entries: Vec<BatchEntry>,
     pub missing_notes: MissingNotes,
-    /// For each auction, when its lost and late quotes are reported.
-    pub report_times_ms: Vec<u64>,
     pub has_overdue_order: bool,
     /// When its oldest auction closed.
     pub closed_ms: u64,
@@ -42,9 +31,10 @@ pub(crate) struct PendingBatch {
     /// When to ask the remaining members, or else to retry. It runs only once there is a `root`.
     pub timer_ms: u64,
     pub objectors: MemberSet,
-    pub rejections: BTreeMap<Digest, Objectors>,
-    /// The members that have sent an invalid signature or response.
-    pub faulty: MemberSet,
+    /// By order digest, the members that refuse the auction.
+    pub rejections: BTreeMap<Digest, MemberSet>,
+    /// The members that have sent an invalid signature.
+    faulty: MemberSet,
     asked_ms: [Option<u64>; VENUE_COMMITTEE_SIZE],
     /// They are verified together, once there are enough.
     signatures: Signatures,
@@ -57,11 +47,11 @@ impl PendingBatch {
     }
 
     pub fn add_auction(&mut self, tracked: &TrackedAuction) {
-        if let FundingState::Missing(note_id) = tracked.funding {
-            self.missing_notes.insert(tracked.entry.order_digest, note_id);
+        let (order_digest, auction) = (tracked.order_digest, tracked.get_auction().clone());
+        if let AuctionState::Proposing { missing_note: Some(note_id) } = tracked.get_state() {
+            self.missing_notes.insert(order_digest, note_id);
         }
-        self.entries.push(tracked.entry.clone());
-        self.report_times_ms.push(tracked.get_unmatched_close_ms() + NO_MATCH_MARGIN_MS);
+        self.entries.push(BatchEntry { order_digest, auction, is_order_verified: tracked.is_order_verified });
         self.has_overdue_order |= tracked.is_overdue;
     }
 
@@ -85,11 +75,6 @@ impl PendingBatch {
             is_verified: self.root.is_some(),
             auctions: self.entries.iter().map(|entry| entry.auction.clone()).collect(),
             missing_notes: self.missing_notes.clone(),
-            report_delays_ms: self
-                .report_times_ms
-                .iter()
-                .map(|time_ms| time_ms.saturating_sub(context.now_ms))
-                .collect(),
         };
         let keys = members.into_iter().map(|member| context.committee.get_key(member));
         context.effects.outbox.broadcast(keys, &PeerMessage::Proposal(proposal));
@@ -115,19 +100,12 @@ impl PendingBatch {
         }
     }
 
-    /// Returns `false`, and records nothing, if the batch has no such order.
-    pub fn add_rejection(
-        &mut self,
-        member: MemberIndex,
-        order_digest: Digest,
-        reason: &RejectReason,
-    ) -> bool {
-        let is_proposed = self.entries.iter().any(|entry| entry.order_digest == order_digest);
-        if is_proposed {
-            let Objectors { deferring, refusing } = self.rejections.entry(order_digest).or_default();
-            (if *reason == RejectReason::Early { deferring } else { refusing }).insert(member);
+    /// Ignores the orders that the batch does not hold.
+    pub fn add_refusal(&mut self, member: MemberIndex, order_digests: &[Digest]) {
+        self.objectors.insert(member);
+        for entry in self.entries.iter().filter(|entry| order_digests.contains(&entry.order_digest)) {
+            self.rejections.entry(entry.order_digest).or_default().insert(member);
         }
-        is_proposed
     }
 
     /// Returns the certificate if the batch has enough valid signatures. It asks all members if one is invalid.

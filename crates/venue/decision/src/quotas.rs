@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
 use vireo_market::messages::{MAX_FETCHED_DECISIONS, MAX_ITEMS_PER_MESSAGE, MAX_OVERDUE_ORDERS, ToVenue};
-use vireo_market::{MAX_RELAYED_PRICE_MESSAGES, PRICE_RELAY_PERIOD_MS, PriceContent};
+use vireo_market::{MAX_RELAYED_PRICE_MESSAGES, Order, PRICE_RELAY_PERIOD_MS, PriceContent};
 use vireo_runtime::{Budget, Budgets};
 
 use crate::peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage};
@@ -19,11 +19,13 @@ const PRICE_BUDGET: Budget =
 const MESSAGE_COST: usize = 4;
 const BYTES_PER_TOKEN: usize = 256;
 const CLAIM_COST: usize = 4;
-/// The cost of an announcement that is stored for as long as an auction. It bounds their memory.
-const ANNOUNCEMENT_COST: usize = 50;
+/// The cost of listing the silent dealers.
+const POLL_COST: usize = 10;
+/// The cost of verifying one signature by itself.
+pub(crate) const SIGNATURE_COST: usize = 50;
 /// The cost of asking all settlement nodes for one note.
 const TALLY_COST: usize = 50;
-/// The cost of verifying one response, signature or certificate by itself.
+/// The cost of verifying one response, proof or certificate by itself.
 pub(crate) const VERIFICATION_COST: usize = 200;
 /// The cost of finding one forged part of a proposal by bisection.
 pub(crate) const FORGERY_COST: usize = 4_000;
@@ -34,8 +36,8 @@ const MAX_HELD_BYTES: usize = 40 << 20;
 const MIN_ORDER_BYTES: usize = MAX_HELD_BYTES / 16_384;
 /// What an order counts for each dealer's response.
 const TYPICAL_RESPONSE_BYTES: usize = 512;
-/// A larger response counts against its dealer's gateway.
-pub(crate) const MAX_UNCOUNTED_RESPONSE_BYTES: usize = 4 * TYPICAL_RESPONSE_BYTES;
+/// A larger funding counts against its dealer's gateway.
+pub(crate) const MAX_UNCOUNTED_FUNDING_BYTES: usize = 4 * TYPICAL_RESPONSE_BYTES;
 /// Under overload, a gateway that holds this many times less than the mean is still admitted.
 const MINOR_SHARE_RATIO: usize = 4;
 
@@ -82,22 +84,20 @@ impl WorkQuotas {
 
 /// Returns `None` if the message has too many items.
 pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
-    let sum_costs = |orders: &[std::sync::Arc<vireo_market::Order>]| {
-        orders.iter().map(|order| MESSAGE_COST + order.terms.dealers.len()).sum()
-    };
+    let estimate_order_cost = |order: &Order| MESSAGE_COST + order.terms.dealers.len();
+    let estimate_items_cost = |count: usize| (count <= MAX_ITEMS_PER_MESSAGE).then_some(MESSAGE_COST * count);
     match message {
-        ToVenue::Orders { orders, .. } => (orders.len() <= MAX_ITEMS_PER_MESSAGE).then(|| sum_costs(orders)),
-        ToVenue::Poll { overdue_orders: orders, .. } => {
-            (orders.len() <= MAX_OVERDUE_ORDERS).then(|| sum_costs(orders))
-        }
-        ToVenue::Responses(responses) | ToVenue::Withheld(responses) => {
-            (responses.len() <= MAX_ITEMS_PER_MESSAGE).then_some(MESSAGE_COST * responses.len())
-        }
+        ToVenue::Orders { orders, .. } => (orders.len() <= MAX_ITEMS_PER_MESSAGE)
+            .then(|| orders.iter().map(|order| estimate_order_cost(order)).sum()),
+        ToVenue::Poll { overdue_orders: orders, .. } => (orders.len() <= MAX_OVERDUE_ORDERS)
+            .then(|| POLL_COST + orders.iter().map(|(order, _)| estimate_order_cost(order)).sum::<usize>()),
+        ToVenue::Waivers(waivers) => estimate_items_cost(waivers.len()),
+        ToVenue::Responses(responses) => estimate_items_cost(responses.len()),
+        ToVenue::Fundings(fundings) => estimate_items_cost(fundings.len()),
         ToVenue::FetchDecisions { claims } => {
             (claims.len() <= MAX_FETCHED_DECISIONS).then_some(CLAIM_COST * claims.len())
         }
-        ToVenue::Revoking { .. } | ToVenue::Price(_) => Some(MESSAGE_COST),
-        ToVenue::Repeating { .. } => Some(ANNOUNCEMENT_COST),
+        ToVenue::Price(_) => Some(MESSAGE_COST),
         ToVenue::Certificate(_) => Some(VERIFICATION_COST),
     }
 }
@@ -106,8 +106,7 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
 pub(crate) fn estimate_peer_cost(message: &PeerMessage) -> Option<usize> {
     let (item_count, cost) = match message {
         PeerMessage::Proposal(proposal) => (proposal.auctions.len(), VERIFICATION_COST),
-        PeerMessage::Watch(watches) => (watches.len(), watches.len()),
-        PeerMessage::Refusal { rejections, .. } => (rejections.len(), rejections.len()),
+        PeerMessage::Refusal { order_digests, .. } => (order_digests.len(), order_digests.len()),
         PeerMessage::SuspectedNotes { notes } => (notes.len(), TALLY_COST * notes.len()),
         _ => (0, VERIFICATION_COST),
     };
@@ -131,7 +130,7 @@ impl MemoryShares {
     }
 
     /// It does not depend on the total, so that no flood of orders keeps a quote out of an admitted auction.
-    pub fn can_add_response(&self, gateway: &PublicKey) -> bool {
+    pub fn can_add_funding(&self, gateway: &PublicKey) -> bool {
         self.get_byte_count(gateway) < MAX_HELD_BYTES / 4
     }
 

@@ -1,21 +1,23 @@
 //! Reviews other members' proposals.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use foldhash::HashMap;
 use vireo_crypto::Digest;
-use vireo_market::{Auction, Order, VerificationError, messages::NO_MATCH_MARGIN_MS};
+use vireo_market::Auction;
 use vireo_protocol::limits::{MAX_MESSAGE_BYTES, VENUE_COMMITTEE_SIZE};
-use vireo_runtime::{Budget, Budgets};
 
 use crate::{
     auctioneer::Auctioneer,
-    batch::{BatchEntry, VerifiedAuction, VerifiedBatch, verify_batch, verify_orders},
+    batch::{BatchEntry, VerifiedAuction, VerifiedBatch, is_forgery, verify_batch},
     committee::{Committee, MemberIndex},
     completion::{CompletionKind, ProposalId},
     context::Context,
     endorser::Endorser,
-    peer::{DealerMask, MAX_PIPELINED_BATCHES, PeerMessage, Proposal, RejectReason, VERIFY_FIRST_MS},
+    peer::{MAX_PIPELINED_BATCHES, PeerMessage, Proposal, VERIFY_FIRST_MS},
     quotas::FORGERY_COST,
 };
 
@@ -23,10 +25,6 @@ use crate::{
 const MAX_REVIEW_BYTES: usize = MAX_MESSAGE_BYTES;
 /// What a small proposal counts toward [`MAX_REVIEW_BYTES`], which bounds their number.
 const MIN_REVIEW_BYTES: usize = MAX_REVIEW_BYTES / 128;
-/// A member waits this long for its own timer before it tells the coordinator that an auction is early.
-const MAX_SILENT_WAIT_MS: u64 = 60;
-/// A token is one order of a [`PeerMessage::Watch`]. A correct coordinator has not verified it, so no forgery costs more.
-const WATCH_BUDGET: Budget = Budget { capacity: 2_000, period_ms: 1_000 };
 /// The most copies of an order's trade that a member signs for one coordinator. A correct one adds a copy when it splits
 /// or restarts a batch. Each takes memory at all 14 nodes, so a faulty one could otherwise fill that with one order.
 const MAX_TRADE_COPIES: usize = 8;
@@ -34,10 +32,8 @@ const MAX_TRADE_COPIES: usize = 8;
 struct Review {
     byte_count: usize,
     is_verified_by_coordinator: bool,
-    /// For each auction, when the coordinator expects the dealers to be told.
-    report_times_ms: Vec<u64>,
-    /// The verified batch with the time of its next review, while it waits for this member's timers.
-    held_batch: Option<(u64, VerifiedBatch)>,
+    /// The verified batch, while it waits for the settlement nodes' answers on a missing note.
+    held_batch: Option<VerifiedBatch>,
 }
 
 #[derive(Default)]
@@ -45,47 +41,18 @@ pub(crate) struct Signer {
     reviews: BTreeMap<ProposalId, Review>,
     /// Until when each coordinator must verify a batch before it proposes it.
     verify_first_until_ms: [u64; VENUE_COMMITTEE_SIZE],
-    watch_budgets: Budgets<MemberIndex>,
 }
 
 fn create_entries(committee: &Committee, auctions: Vec<Arc<Auction>>) -> Vec<BatchEntry> {
     let create_entry = |auction: Arc<Auction>| {
         let order_digest =
             auction.order.get_authorization().compute_digest(committee.configuration.get_network_id());
-        BatchEntry::new(order_digest, auction)
+        BatchEntry { order_digest, auction, is_order_verified: false }
     };
     auctions.into_iter().map(create_entry).collect()
 }
 
 impl Signer {
-    pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.reviews.values().filter_map(|review| Some(review.held_batch.as_ref()?.0)).min()
-    }
-
-    /// Verifies the orders first, since a dealer's gateway counts a forged request against the member that sends it.
-    pub fn handle_watch(
-        &mut self,
-        context: &mut Context,
-        coordinator: MemberIndex,
-        watches: Vec<(Order, DealerMask)>,
-    ) {
-        if self.watch_budgets.try_spend_tokens(
-            context.now_ms,
-            coordinator,
-            WATCH_BUDGET,
-            watches.len() as u64,
-        ) {
-            context.spawn_job(move |committee, rng| {
-                let create_auction =
-                    |(order, dealers)| (Arc::new(Auction { order, responses: Vec::new() }), dealers);
-                let (auctions, dealer_masks) = watches.into_iter().map(create_auction).unzip();
-                let mut entries = create_entries(committee, auctions);
-                verify_orders(committee, &mut entries, rng);
-                CompletionKind::WatchesVerified { coordinator, entries, dealer_masks }
-            });
-        }
-    }
-
     /// Starts to verify `proposal`, unless this member lacks the capacity. The coordinator repeats an unanswered one.
     pub fn handle_proposal(
         &mut self,
@@ -94,7 +61,7 @@ impl Signer {
         proposal: Proposal,
         byte_count: usize,
     ) {
-        let Proposal { batch_id, is_verified, auctions, missing_notes, report_delays_ms } = proposal;
+        let Proposal { batch_id, is_verified, auctions, missing_notes } = proposal;
         let (id, byte_count) = ((coordinator, batch_id), byte_count.max(MIN_REVIEW_BYTES));
         let reviews =
             || self.reviews.range((coordinator, 0)..=(coordinator, u64::MAX)).map(|(_, review)| review);
@@ -114,18 +81,11 @@ impl Signer {
         {
             return;
         }
-        let max_delay_ms = context.committee.market.quote_timeout_ms + NO_MATCH_MARGIN_MS;
-        let report_times_ms = report_delays_ms
-            .into_iter()
-            .map(|delay_ms| context.now_ms + delay_ms.min(max_delay_ms))
-            .collect();
-        self.reviews.insert(
-            id,
-            Review { byte_count, is_verified_by_coordinator: is_verified, report_times_ms, held_batch: None },
-        );
+        self.reviews
+            .insert(id, Review { byte_count, is_verified_by_coordinator: is_verified, held_batch: None });
         context.spawn_job(move |committee, rng| {
             let entries = create_entries(committee, auctions);
-            CompletionKind::Verified(id, verify_batch(committee, entries, &[], &missing_notes, rng))
+            CompletionKind::Verified(id, verify_batch(committee, entries, &missing_notes, rng))
         });
     }
 
@@ -133,20 +93,12 @@ impl Signer {
         &mut self,
         context: &mut Context,
         auctioneer: &mut Auctioneer,
-        endorser: &Endorser,
+        endorser: &mut Endorser,
         id @ (coordinator, _): ProposalId,
         batch: VerifiedBatch,
     ) {
         let Some(review) = self.reviews.get_mut(&id) else { return };
-        // Other errors can follow from a market update that only one of the two members has.
-        let forgery_count = (batch.invalid_parts.iter())
-            .filter(|invalid| {
-                matches!(
-                    invalid.error,
-                    VerificationError::InvalidSignature | VerificationError::InvalidOpening
-                )
-            })
-            .count();
+        let forgery_count = batch.invalid_parts.iter().filter(|invalid| is_forgery(invalid.error)).count();
         if review.is_verified_by_coordinator {
             context.quotas.add_cost(
                 context.now_ms,
@@ -157,66 +109,60 @@ impl Signer {
             // Half of the coordinator's period, so that this one ends first.
             self.verify_first_until_ms[usize::from(coordinator)] = context.now_ms + VERIFY_FIRST_MS / 2;
         }
-        for verified @ VerifiedAuction { order_digest, auction, .. } in &batch.auctions {
-            if auction.is_complete() {
-                auctioneer.merge_if_tracked(context.now_ms, verified);
-            } else if context.check_expiry(&auction.order).is_ok() {
-                if let Some(signed_auction) = endorser.get_store().find_auction(*order_digest) {
-                    auctioneer.restore_match(context.now_ms, *order_digest, signed_auction);
-                }
-                // A coordinator's word on an auction's age counts for nothing, so a dealer's time starts when it is asked.
-                auctioneer.watch_auction(context, coordinator, *order_digest, auction, DealerMask::MAX);
-            }
+        let coordinator_key = context.committee.get_key(coordinator);
+        batch
+            .auctions
+            .iter()
+            .for_each(|verified| auctioneer.compare_responses(context, coordinator_key, verified));
+        review.held_batch = review_batch(context, auctioneer, endorser, id, batch);
+        if review.held_batch.is_none() {
+            self.reviews.remove(&id);
         }
-        review.held_batch = Some((context.now_ms, batch));
     }
 
-    /// Endorses each due batch, refuses it, or holds it until this member's timers have run out.
-    pub fn review_due_batches(
+    /// Must follow each message of a settlement node, which can decide a missing note or let an order expire.
+    pub fn review_held_batches(
         &mut self,
         context: &mut Context,
         auctioneer: &mut Auctioneer,
         endorser: &mut Endorser,
     ) {
-        let now_ms = context.now_ms;
-        self.reviews.retain(|&id @ (coordinator, batch_id), review| {
-            let Some((_, batch)) = review.held_batch.take_if(|(due_ms, _)| *due_ms <= now_ms) else {
-                return true;
-            };
-            let (mut rejections, mut last_deadline_ms) = (BTreeMap::<Digest, RejectReason>::new(), now_ms);
-            rejections.extend(
-                batch.invalid_parts.iter().map(|invalid| (invalid.order_digest, RejectReason::Invalid)),
-            );
-            for verified in &batch.auctions {
-                match review_auction(context, auctioneer, endorser, verified, &batch.root) {
-                    Ok(deadline_ms) => {
-                        last_deadline_ms = last_deadline_ms.max(deadline_ms);
-                        if deadline_ms > now_ms + MAX_SILENT_WAIT_MS {
-                            rejections.entry(verified.order_digest).or_insert(RejectReason::Early);
-                        }
-                    }
-                    Err(reject_reason) => drop(rejections.insert(verified.order_digest, reject_reason)),
-                }
-            }
-            rejections.extend(
-                list_excess_copies(endorser, coordinator, &batch)
-                    .map(|digest| (digest, RejectReason::Decided)),
-            );
-            let is_refused = rejections.values().any(|reject_reason| *reject_reason != RejectReason::Early);
-            if !rejections.is_empty() {
-                context.send_to_member(
-                    coordinator,
-                    &PeerMessage::Refusal { batch_id, rejections: rejections.into_iter().collect() },
-                );
-            }
-            if !is_refused && last_deadline_ms > now_ms {
-                review.held_batch = Some((last_deadline_ms, batch));
-            } else if !is_refused {
-                endorser.endorse_batch(context, auctioneer, id, batch, &review.report_times_ms);
-            }
+        self.reviews.retain(|&id, review| {
+            let Some(batch) = review.held_batch.take() else { return true };
+            review.held_batch = review_batch(context, auctioneer, endorser, id, batch);
             review.held_batch.is_some()
         });
     }
+}
+
+/// Endorses or refuses `batch`, or returns it if a missing note is undecided.
+fn review_batch(
+    context: &mut Context,
+    auctioneer: &mut Auctioneer,
+    endorser: &mut Endorser,
+    id @ (coordinator, batch_id): ProposalId,
+    batch: VerifiedBatch,
+) -> Option<VerifiedBatch> {
+    let mut rejected_digests: BTreeSet<_> =
+        batch.invalid_parts.iter().map(|invalid| invalid.order_digest).collect();
+    rejected_digests.extend(list_excess_copies(endorser, coordinator, &batch));
+    let mut is_undecided = false;
+    for verified in &batch.auctions {
+        match review_auction(context, auctioneer, endorser, verified, &batch) {
+            Some(true) => {}
+            Some(false) => _ = rejected_digests.insert(verified.order_digest),
+            None => is_undecided = true,
+        }
+    }
+    if !rejected_digests.is_empty() {
+        let order_digests = rejected_digests.into_iter().collect();
+        context.send_to_member(coordinator, &PeerMessage::Refusal { batch_id, order_digests });
+    } else if is_undecided {
+        return Some(batch);
+    } else {
+        endorser.endorse_batch(context, auctioneer, id, batch);
+    }
+    None
 }
 
 /// Returns the order digest of each trade of `batch` that exceeds [`MAX_TRADE_COPIES`].
@@ -237,31 +183,24 @@ fn list_excess_copies(
     })
 }
 
-/// Returns the time from which this member may sign the auction under `root`, if nothing changes until then.
+/// Returns whether this member may sign the auction in `batch`, or `None` while its missing note is undecided.
 fn review_auction(
     context: &mut Context,
     auctioneer: &mut Auctioneer,
     endorser: &Endorser,
-    verified: &VerifiedAuction,
-    root: &Digest,
-) -> Result<u64, RejectReason> {
-    let order = &verified.auction.order;
-    context.check_expiry(order).map_err(|_| RejectReason::Invalid)?;
-    // A publication during the auction voids only a match that is outside its collar.
-    if context.report_outdated_collar(order)
-        && (verified.auction.select_winner()).is_ok_and(|best| {
-            !context.committee.market.are_within_collars(order, &best.winner.quote.terms.prices)
-        })
+    verified @ VerifiedAuction { order_digest, auction, outcome, .. }: &VerifiedAuction,
+    batch: &VerifiedBatch,
+) -> Option<bool> {
+    let is_contradicted =
+        outcome.is_err() && batch.trades.iter().any(|trade| trade.order_digest == *order_digest);
+    let winning_quote = outcome.as_ref().ok().and_then(|winner| auction.find_response(winner)?.as_quote());
+    if is_contradicted
+        || context.check_expiry(&auction.order).is_err()
+        || endorser.get_store().find_resendable_root(*order_digest).is_some_and(|root| root != batch.root)
+        || winning_quote.is_some_and(|quote| context.is_outside_new_collar(&auction.order, &quote.prices))
+        || !endorser.can_sign(&context.committee, verified)
     {
-        return Err(RejectReason::Invalid);
+        return Some(false);
     }
-    if endorser
-        .get_store()
-        .find_resendable_root(verified.order_digest)
-        .is_some_and(|certified_root| certified_root != *root)
-    {
-        return Err(RejectReason::Decided);
-    }
-    let deadline_ms = auctioneer.review_auction(context, endorser.get_store(), verified)?;
-    if endorser.has_winner_lost(verified) { Err(RejectReason::Decided) } else { Ok(deadline_ms) }
+    auctioneer.note_checks.review_missing_note(context.now_ms, verified)
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use vireo_crypto::{Digest, MerkleTree, PublicKey};
+use vireo_crypto::{Digest, MerkleTree};
 use vireo_market::Auction;
 use vireo_protocol::{DecisionCertificate, Parameters, limits::VENUE_COMMITTEE_SIZE};
 use vireo_prover::SealedBatch;
@@ -133,11 +133,6 @@ impl Store {
             let trade = &self.batches[&root].trades[usize::from(index)];
             (trade.decision.trade_digest == trade_digest).then_some(root)
         })
-    }
-
-    /// Returns the winner of each decision that this member has signed for the order.
-    pub fn list_winners(&self, order_digest: Digest) -> Vec<PublicKey> {
-        self.list_trades(order_digest).filter_map(TradeRecord::get_winner).collect()
     }
 
     pub fn list_trades(&self, order_digest: Digest) -> impl Iterator<Item = &TradeRecord> {

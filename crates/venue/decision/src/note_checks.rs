@@ -1,4 +1,4 @@
-//! Lets an auction match only once its order is valid and its client's notes are on the ledger.
+//! Lets an auction have an award only once its order is valid and its client's notes are on the ledger.
 //!
 //! Until then the auction runs as one without a winner, so a client without the funds learns nothing from it. The check
 //! starts at the first quote that could win: it overlaps the other dealers' answers, and settlement nodes see nothing
@@ -12,21 +12,20 @@ use vireo_market::{Auction, Order};
 use vireo_protocol::{Nullifier, list_input_nullifiers, rpc::ReadResult};
 
 use crate::{
-    batch::{BatchEntry, Part, VerifiedAuction, verify_orders},
-    book::{AuctionState, Book, FundingState, TrackedAuction},
+    auction_state::{AuctionState, NoteStatus, TrackedAuction},
+    batch::{BatchEntry, VerifiedAuction, verify_orders},
+    book::Book,
     completion::CompletionKind,
     context::Context,
     note_reads::{NoteReads, NoteUpdate, OrderNote},
-    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage, RejectReason},
+    peer::{MAX_AUCTIONS_PER_BATCH, PeerMessage},
 };
 
 /// This share of the quote timeout before a no-match result is due, all members start to confirm that a note is missing, so that
 /// the no-match result is on time. Until then the note is likely the output of a split that the ledger is about to execute.
 const TALLY_LEAD_PERCENT: u64 = 35;
-/// How often a proposal is reviewed again while a tally is undecided.
-const REVIEW_INTERVAL_MS: u64 = 50;
 
-pub(crate) struct FundingChecks {
+pub(crate) struct NoteChecks {
     /// The orders of the next check.
     queue: Vec<Digest>,
     next_check_ms: u64,
@@ -38,7 +37,13 @@ fn has_input(order: &Order, note_id: &Nullifier) -> bool {
     list_input_nullifiers(order.client, &order.inputs).any(|id| id == *note_id)
 }
 
-impl FundingChecks {
+/// A missing note is looked up until the auction closes, since a split may still create it.
+fn is_check_open(tracked: &TrackedAuction) -> bool {
+    tracked.get_state() == AuctionState::Collecting
+        && matches!(tracked.notes, NoteStatus::Checking | NoteStatus::Missing(_))
+}
+
+impl NoteChecks {
     pub fn new(retention_ms: u64, rng: &mut impl RngExt) -> Self {
         Self { queue: Vec::new(), next_check_ms: 0, reads: NoteReads::new(retention_ms, rng) }
     }
@@ -48,13 +53,8 @@ impl FundingChecks {
         check_ms.into_iter().chain(self.reads.get_next_deadline_ms()).min()
     }
 
-    /// Starts the check if the auction has a winner, and returns whether the auction must wait for its result.
-    pub fn start_check(&mut self, tracked: &mut TrackedAuction) -> bool {
-        if tracked.funding == FundingState::Unchecked && tracked.entry.auction.has_winner() {
-            tracked.funding = FundingState::Checking;
-            self.queue.push(tracked.entry.order_digest);
-        }
-        tracked.funding == FundingState::Checking
+    pub fn start_check(&mut self, order_digest: Digest) {
+        self.queue.push(order_digest);
     }
 
     pub fn start_tallies(&mut self, now_ms: u64, notes: Vec<OrderNote>) {
@@ -66,15 +66,14 @@ impl FundingChecks {
         if !self.queue.is_empty() && self.next_check_ms <= context.now_ms {
             self.next_check_ms = context.now_ms + interval_ms;
             // A job that shared the auction would make its next response copy the earlier ones too.
-            let copy_order = |TrackedAuction { entry, .. }: &TrackedAuction| BatchEntry {
-                order_digest: entry.order_digest,
-                auction: Arc::new(Auction { order: entry.auction.order.clone(), responses: Vec::new() }),
-                unverified_parts: entry
-                    .unverified_parts
-                    .iter()
-                    .copied()
-                    .filter(|part| *part == Part::Order)
-                    .collect(),
+            let copy_order = |tracked: &TrackedAuction| BatchEntry {
+                order_digest: tracked.order_digest,
+                auction: Arc::new(Auction {
+                    order: tracked.get_order().clone(),
+                    responses: Vec::new(),
+                    waiver: None,
+                }),
+                is_order_verified: tracked.is_order_verified,
             };
             let mut entries: Vec<_> = self
                 .queue
@@ -102,12 +101,12 @@ impl FundingChecks {
         let (mut orders, mut invalid_digests) = (Vec::new(), Vec::new());
         for entry in entries {
             let tracked = book.get_mut(&entry.order_digest);
-            let Some(tracked) = tracked.filter(|tracked| tracked.funding != FundingState::Confirmed) else {
-                continue;
-            };
-            tracked.entry.inherit_verification(&entry);
-            if tracked.entry.unverified_parts.contains(&Part::Order) {
-                tracked.funding = FundingState::InvalidOrder;
+            let Some(tracked) = tracked.filter(|tracked| is_check_open(tracked)) else { continue };
+            // The auction may have been opened again, with another copy of the order.
+            tracked.is_order_verified |=
+                entry.is_order_verified && entry.auction.order == *tracked.get_order();
+            if !tracked.is_order_verified {
+                tracked.notes = NoteStatus::InvalidOrder;
                 invalid_digests.push(entry.order_digest);
             } else {
                 let order = tracked.get_order().get_authorization();
@@ -119,7 +118,7 @@ impl FundingChecks {
         invalid_digests
     }
 
-    /// Returns the orders whose funding state has changed.
+    /// Returns the orders whose [`NoteStatus`] has changed.
     pub fn handle_note_result(
         &mut self,
         context: &mut Context,
@@ -135,31 +134,25 @@ impl FundingChecks {
             let (NoteUpdate::Unspent(order_digest)
             | NoteUpdate::Missing((order_digest, _))
             | NoteUpdate::Suspected((order_digest, _))) = update;
-            let Some(tracked) =
-                book.get_mut(&order_digest).filter(|tracked| tracked.funding != FundingState::Confirmed)
+            let Some(tracked) = book
+                .get_mut(&order_digest)
+                .filter(|tracked| is_check_open(tracked) && tracked.is_order_verified)
             else {
                 continue;
             };
-            let previous_state = tracked.funding;
+            let previous_state = tracked.notes;
             match update {
-                NoteUpdate::Unspent(_) if tracked.is_awaiting_revocation(context.now_ms) => {
-                    // A split has created the missing note since.
-                    if matches!(tracked.funding, FundingState::Missing(_)) {
-                        tracked.funding = FundingState::Checking;
-                    }
-                    self.queue.push(order_digest)
-                }
-                NoteUpdate::Unspent(_) => tracked.funding = FundingState::Confirmed,
+                NoteUpdate::Unspent(_) => tracked.confirm_notes(),
                 // Any member can start a tally, also of a note that the order does not name.
                 NoteUpdate::Missing((_, note_id)) if has_input(tracked.get_order(), &note_id) => {
-                    tracked.funding = FundingState::Missing(note_id)
+                    tracked.notes = NoteStatus::Missing(note_id)
                 }
                 NoteUpdate::Missing(_) => {}
                 NoteUpdate::Suspected(note) => {
                     tallied_notes.extend(self.handle_suspected_note(context, tracked, note).then_some(note))
                 }
             }
-            changed_digests.extend((tracked.funding != previous_state).then_some(order_digest));
+            changed_digests.extend((tracked.notes != previous_state).then_some(order_digest));
         }
         for notes in tallied_notes.chunks(MAX_AUCTIONS_PER_BATCH) {
             context.send_to_peers(&PeerMessage::SuspectedNotes { notes: notes.to_vec() });
@@ -175,36 +168,20 @@ impl FundingChecks {
         note @ (order_digest, note_id): OrderNote,
     ) -> bool {
         if self.reads.is_missing(&note) == Some(true) {
-            tracked.funding = FundingState::Missing(note_id);
+            tracked.notes = NoteStatus::Missing(note_id);
         }
-        let is_open = match tracked.funding {
-            FundingState::Checking => true,
-            FundingState::Missing(_) => tracked.get_state() == AuctionState::Collecting,
-            _ => false,
-        };
-        self.queue.extend(is_open.then_some(order_digest));
+        self.queue.push(order_digest);
         let lead_ms = context.committee.market.quote_timeout_ms * TALLY_LEAD_PERCENT / 100;
-        is_open
-            && context.now_ms + lead_ms >= tracked.no_match_ms
-            && self.reads.start_tally(context.now_ms, note)
+        context.now_ms + lead_ms >= tracked.get_no_match_ms() && self.reads.start_tally(context.now_ms, note)
     }
 
-    /// Returns the time from which this member may sign an auction that is proposed as lacking a note.
-    pub fn review_missing_note(
-        &mut self,
-        now_ms: u64,
-        verified: &VerifiedAuction,
-    ) -> Result<u64, RejectReason> {
-        let Some(note_id) = verified.missing_note else { return Ok(0) };
-        let note = (verified.order_digest, note_id);
-        match self.reads.is_missing(&note) {
-            _ if !has_input(&verified.auction.order, &note_id) => Err(RejectReason::Invalid),
-            Some(true) => Ok(0),
-            Some(false) => Err(RejectReason::Invalid),
-            None => {
-                self.reads.start_tally(now_ms, note);
-                Ok(now_ms + REVIEW_INTERVAL_MS)
-            }
+    /// Returns whether the note that `verified` is proposed to lack is missing, or `None` while that is being tallied.
+    pub fn review_missing_note(&mut self, now_ms: u64, verified: &VerifiedAuction) -> Option<bool> {
+        let Some(note_id) = verified.missing_note else { return Some(true) };
+        if !has_input(&verified.auction.order, &note_id) {
+            return Some(false);
         }
+        self.reads.start_tally(now_ms, (verified.order_digest, note_id));
+        self.reads.is_missing(&(verified.order_digest, note_id))
     }
 }
