@@ -27,8 +27,7 @@ impl_redacted_debug!(InstrumentLimits);
 pub struct DealerLimits {
     /// How long the ledger honours a quote, at most. Without it, a quote expires with its request.
     pub quote_lifetime_ms: Option<u64>,
-    /// The share of the dealer's notes of an asset that one client's requests may hold reserved. Past it the
-    /// client still gets quotes, but they reserve nothing until they win.
+    /// Stored and returned, without effect: a request reserves no note.
     pub max_client_reserved_percent: u8,
     /// How many of one client's requests a minute may end without a trade, since the dealer last won one of them.
     /// Past it the gateway declines that client's requests, and does not show them to the dealer.

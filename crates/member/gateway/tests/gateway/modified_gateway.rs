@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vireo_crypto::Digest;
 use vireo_market::{
-    Order, Quote, Response,
+    FundedQuote, Order, Quote, QuoteFunding, UnsignedResponse,
     messages::{ToMember, ToVenue},
 };
 use vireo_protocol::{
@@ -13,7 +13,7 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{
-    DraftLine, Funding, OrderDraft, PaymentDraft, PayoutDraft, QuoteDraft, create_payment, create_quotes,
+    AccountKeys, DraftLine, Funding, FundingDraft, OrderDraft, PaymentDraft, PayoutDraft, create_funded_quotes, create_payment,
     open_payout_memo, testing::*,
 };
 
@@ -21,6 +21,31 @@ use crate::fixture::*;
 
 /// A member whose gateway is the test itself.
 pub const FAULTY_CLIENT: &str = "client-1";
+
+/// What a modified dealer does with an award that it could fund.
+pub enum AwardAnswer {
+    Fund,
+    Shortfall,
+    Ignore,
+}
+
+/// Signs the inputs of `funded` for `changed_quote`, or for the quote that `funded` itself states.
+fn sign_funding(keys: &AccountKeys, order_digest: Digest, changed_quote: Option<&Quote>, funded: &FundedQuote) -> QuoteFunding {
+    let (body, mut funding) = (&funded.authorization.body, Funding::default());
+    funding.add_notes(&body.inputs, funded.terms.funding[0]);
+    let quote = changed_quote.cloned().unwrap_or_else(|| Quote {
+        dealer: body.dealer,
+        prices: funded.terms.prices.clone(),
+        expiry_ms: body.expiry_ms,
+        award_deadline_ms: body.expiry_ms,
+        max_wall_time_ms: body.max_wall_time_ms,
+        dealer_secret: funded.terms.dealer_secret.clone(),
+        signature: funded.authorization.signature,
+    });
+    let (expiry_ms, memo_salt) = (body.expiry_ms.min(quote.expiry_ms), funded.terms.memo_key.salt);
+    let draft = FundingDraft { keys, order_digest, quote: &quote, funding, expiry_ms, memo_salt };
+    QuoteFunding::Funded(Box::new(create_funded_quotes(vec![draft]).remove(0)))
+}
 
 impl Fixture {
     pub fn count_refusals(&self) -> usize {
@@ -40,36 +65,65 @@ impl Fixture {
         });
     }
 
-    /// Makes `dealer` sign each quote anew, with the prices, inputs and expiry that `change_quote` gives it.
-    pub fn change_quotes(&mut self, dealer: &str, mut change_quote: impl FnMut(&mut Quote) + 'static) {
-        let (keys, gateway, mut quotes) = (derive_test_keys(dealer), get_gateway(dealer), BTreeMap::new());
-        let mut rng = TestNetwork::default().rng;
+    /// Makes `dealer` sign each quote anew, as `change_quote` leaves it, and fund that. Its award deadline follows its expiry.
+    pub fn change_quotes(&mut self, dealer: &str, change_quote: impl FnMut(&mut Quote) + 'static) {
+        self.modify_dealer(dealer, change_quote, |_| AwardAnswer::Fund);
+    }
+
+    /// Makes `dealer` sign each funded quote anew, with the inputs that `change_funding` gives it.
+    pub fn change_fundings(&mut self, dealer: &str, mut change_funding: impl FnMut(&mut FundedQuote) + 'static) {
+        self.modify_dealer(dealer, |_| {}, move |funded| {
+            change_funding(funded);
+            AwardAnswer::Fund
+        });
+    }
+
+    /// Calls `change_quote` once for each quote of `dealer`, and `answer_award` once for each of its funded quotes.
+    pub fn modify_dealer(
+        &mut self,
+        dealer: &str,
+        mut change_quote: impl FnMut(&mut Quote) + 'static,
+        mut answer_award: impl FnMut(&mut FundedQuote) -> AwardAnswer + 'static,
+    ) {
+        let (keys, gateway) = (derive_test_keys(dealer), get_gateway(dealer));
+        let (mut responses, mut fundings) = (BTreeMap::new(), BTreeMap::new());
         self.simulation.set_message_filter(move |sender, envelope| {
-            let (true, Ok(ToVenue::Responses(mut responses))) = (*sender == gateway, envelope.decode())
-            else {
-                return true;
-            };
-            for (order_digest, response) in &mut responses {
-                let (order_digest, Some(mut quote)) = (*order_digest, response.as_quote().cloned()) else {
-                    continue;
-                };
-                let quote = quotes.entry(order_digest).or_insert_with(|| {
-                    change_quote(&mut quote);
-                    let (body, mut funding) = (quote.authorization.body, Funding::default());
-                    funding.add_notes(&body.inputs, quote.terms.funding[0]);
-                    let draft = QuoteDraft {
-                        max_wall_time_ms: None,
-                        order_digest,
-                        prices: quote.terms.prices,
-                        funding,
-                        expiry_ms: body.expiry_ms,
-                        memo_salt: quote.terms.memo_key.salt,
-                    };
-                    create_quotes(vec![(&keys, draft)], &mut rng).remove(0)
-                });
-                *response = Response::Quote(quote.clone());
+            if let (true, Ok(ToMember::Awards(mut awards))) = (envelope.peer == gateway, envelope.decode()) {
+                // The gateway does not know the changed quote.
+                awards.iter_mut().for_each(|award| award.resent = None);
+                *envelope = Envelope::new(gateway, &ToMember::Awards(awards));
             }
-            *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
+            let message = match envelope.decode() {
+                Ok(ToVenue::Responses(mut items)) if *sender == gateway => {
+                    for (order_digest, response) in &mut items {
+                        let Some(mut quote) = response.as_quote().cloned() else { continue };
+                        let sign_quote = || {
+                            change_quote(&mut quote);
+                            let Quote { prices, expiry_ms, max_wall_time_ms, dealer_secret, .. } = quote;
+                            let award_deadline_ms = quote.award_deadline_ms.min(expiry_ms);
+                            UnsignedResponse::Quote { prices, expiry_ms, award_deadline_ms, max_wall_time_ms, dealer_secret }
+                                .sign(&keys.signing_key, *order_digest)
+                        };
+                        *response = responses.entry(*order_digest).or_insert_with(sign_quote).clone();
+                    }
+                    ToVenue::Responses(items)
+                }
+                Ok(ToVenue::Fundings(mut items)) if *sender == gateway => {
+                    items.retain_mut(|(order_digest, _, funding)| {
+                        let QuoteFunding::Funded(funded) = funding else { return true };
+                        let quote = responses.get(order_digest).and_then(|response| response.as_quote());
+                        let answer = fundings.entry(*order_digest).or_insert_with(|| match answer_award(funded) {
+                            AwardAnswer::Fund => Some(sign_funding(&keys, *order_digest, quote, funded)),
+                            AwardAnswer::Shortfall => Some(QuoteFunding::sign_shortfall(&keys.signing_key, order_digest)),
+                            AwardAnswer::Ignore => None,
+                        });
+                        answer.clone().map(|answer| *funding = answer).is_some()
+                    });
+                    ToVenue::Fundings(items)
+                }
+                _ => return true,
+            };
+            *envelope = Envelope::new(envelope.peer, &message);
             true
         });
     }

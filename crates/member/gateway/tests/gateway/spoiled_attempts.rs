@@ -35,7 +35,7 @@ fn create_fixture(invalid_quote_count: usize) -> Fixture {
 
 fn spoil_quotes(fixture: &mut Fixture, invalid_quote_count: usize) {
     let mut quote_count = 0;
-    fixture.change_quotes(DEALERS[1], move |quote| {
+    fixture.change_fundings(DEALERS[1], move |quote| {
         quote_count += 1;
         if quote_count <= invalid_quote_count {
             quote.authorization.body.inputs[0].origin.output_index = 9_999;
