@@ -39,16 +39,68 @@ const _: () = assert!(AWARD_TIMEOUT_MS < MAX_WAIT_MS && 2 * HEARTBEAT_INTERVAL_M
 
 // Clients' gateways.
 
-/// The time beyond T for which a client waits for a dealer without charging that dealer's budget.
-pub const FREE_WAIT_MS: u64 = 1_000;
-/// How long a member's report of an overdue dealer counts, unless the member withdraws it.
-pub const REPORT_LIFETIME_MS: u64 = 30_000;
+/// How long after T the ledger honours an attempt at an order.
+pub const ATTEMPT_MARGIN_MS: u64 = 6_000;
+/// From an attempt's expiry to the start of the next: an idle ledger's block interval.
+pub const ATTEMPT_GAP_MS: u64 = 500;
 /// How much longer an attempt is valid on wall time than on ledger time, which slow blocks delay.
 pub const WALL_TIME_MARGIN_MS: u64 = 3_000;
-/// A match has this long to reach the ledger before it is revoked, so that a cancellation is no last look at it.
+/// A venue counts as busy if an attempt has waited this long for credit, or for a leader that answers.
+pub const CREDIT_TIMEOUT_MS: u64 = 500;
+/// The longest time for which a venue's `Busy` refusal keeps orders away from it.
+pub const MAX_BUSY_DELAY_MS: u64 = 1_000;
+/// How long after T a venue without an outcome counts as unresponsive. While five of its members answer, it also has
+/// [`MAX_WAIT_MS`].
+pub const OUTCOME_TIMEOUT_MS: u64 = 2_000;
+/// The longest time after which a match that is not on the ledger is overdue.
+pub const MAX_LEDGER_TIMEOUT_MS: u64 = 4_000;
+/// From its third attempt on, an order waits this much longer before each, up to [`MAX_BACKOFF_MS`].
+pub const BACKOFF_STEP_MS: u64 = 100;
+pub const MAX_BACKOFF_MS: u64 = 2_000;
+/// The time beyond T for which a client waits for a dealer without charging that dealer's budget.
+pub const FREE_WAIT_MS: u64 = 1_000;
+/// The further wait that one dealer can cause at one gateway, and the time in which that budget is refilled.
+pub const WAIT_BUDGET_MS: u64 = 60_000;
+pub const WAIT_BUDGET_REFILL_MS: u64 = 300_000;
+/// An order's last attempt waives an overdue dealer this long before its expiry.
+pub const SETTLEMENT_RESERVE_MS: u64 = 3_000;
+/// The time between two reviews of an attempt's wait, and between two polls for silent dealers.
+pub const WAIT_REVIEW_INTERVAL_MS: u64 = 250;
+/// The time between two attempts that all members coordinate, in order to report one dealer.
+pub const PROBE_INTERVAL_MS: u64 = 1_000;
+/// How long a member's report of an overdue dealer counts, unless the dealer responds in time.
+pub const REPORT_LIFETIME_MS: u64 = 30_000;
+/// How long a member's list of silent dealers counts.
+pub const SILENCE_LIFETIME_MS: u64 = 2_000;
+/// An auction without a trade is repeated if it has waived a dealer that has been silent for less than this.
+pub const RESTART_WAIT_MS: u64 = 10_000;
+/// How long a cancelled attempt has for its no-trade result, and a match for reaching the ledger, before a revocation.
+/// So a cancellation is no last look.
 pub const MATCH_GRACE_MS: u64 = 1_500;
+/// A running ledger would execute no revocation before an attempt that expires within this time.
+pub const MIN_REVOCATION_MS: u64 = 500;
+/// Bounds the random delay after which an order continues that has yielded its notes to an award.
+pub const MAX_YIELD_DELAY_MS: u64 = 1_000;
+/// The failed matches of one counterparty within this time of the first one are one burst.
+pub const BURST_MS: u64 = 2_000;
 
 const _: () = assert!(REPORT_DELAY_MS < FREE_WAIT_MS && FREE_WAIT_MS < MAX_WAIT_MS);
+const _: () = assert!(ATTEMPT_MARGIN_MS == MAX_WAIT_MS + SETTLEMENT_RESERVE_MS);
+const _: () = assert!(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS <= SETTLEMENT_RESERVE_MS);
+const _: () = assert!(WAIVER_MARGIN_MS + AWARD_TIMEOUT_MS < OUTCOME_TIMEOUT_MS);
+const _: () =
+    assert!(WAIT_REVIEW_INTERVAL_MS < WAIVER_MARGIN_MS && WAIT_REVIEW_INTERVAL_MS < SILENCE_LIFETIME_MS);
+const _: () = assert!(WAIT_BUDGET_MS < WAIT_BUDGET_REFILL_MS && PROBE_INTERVAL_MS < REPORT_LIFETIME_MS);
+const _: () = assert!(AWARD_TIMEOUT_MS < MATCH_GRACE_MS && MATCH_GRACE_MS < UNCERTIFIED_HOLD_MS);
+
+/// Returns the longest time for `failed_count` failed attempts and then a trade with a correct dealer.
+///
+/// That trade may need two attempts. Two lying coordinators (about 1 s) and two lying instruction leaders (at most 4.5 s)
+/// take less than [`ATTEMPT_MARGIN_MS`], so both leaders are penalized before the first expires. With three proofs and five
+/// faulty settlement leaders (up to 1.1 s each) they can outlast it, but they cannot delay the second.
+pub const fn compute_time_budget_ms(quote_timeout_ms: u64, failed_count: u64) -> u64 {
+    (failed_count + 2) * (quote_timeout_ms + ATTEMPT_MARGIN_MS + ATTEMPT_GAP_MS)
+}
 
 // Dealers' gateways.
 
