@@ -1,10 +1,12 @@
 //! Drives the allocators of 3,000 clients and 40 dealers with skewed orders on a model of the network's timing.
 //!
 //! Unless stated, a holding is 1.05 times its owner's obligations. It prints how long requests wait for notes, and how many
-//! inputs, splits and shared notes that takes.
-#![allow(clippy::print_stdout, reason = "it is no part of the product")]
+//! inputs, splits and CPU that takes.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::{Duration, Instant},
+};
 
 use rand::{
     RngExt, SeedableRng,
@@ -35,22 +37,18 @@ const SIZES: [(u64, u32); 10] = [
     (50_000, 1),
 ];
 const MAX_THINK_MS: u64 = 50;
-/// From the last quote until the winner knows.
-const DECISION_MS: u64 = 200;
-/// From the start of a split until the settlement nodes have stored it, when its outputs can be used.
-const SPLIT_MS: u64 = 200;
-/// From a match until the gateway has the receipt.
-const LEDGER_MS: u64 = 400;
-/// From a match until the losers know.
-const LOSS_REPORT_MS: u64 = 750;
+/// From an award's funding until both parties have its certificate.
+const DECISION_MS: u64 = 130;
+/// From a certificate, or from the proof of a split, until the gateway has the receipt.
+const LEDGER_MS: u64 = 250;
+/// The number of a split's outputs that one thread proves in a second.
+const PROVED_OUTPUTS_PER_SECOND: u64 = 2_000;
 const WINDOW_MS: u64 = 20_000;
-const QUOTE_TIMEOUT_MS: u64 = 1_000;
-const MAX_QUOTE_WAIT_MS: u64 = 400;
 
 struct Order {
     time_ms: u64,
     client: usize,
-    /// The first one wins.
+    /// Best first.
     dealers: Vec<usize>,
     /// What the client and what the dealer delivers.
     assets: [usize; 2],
@@ -58,13 +56,31 @@ struct Order {
 }
 
 enum Step {
-    RequestNotes { member: usize, order: usize },
-    ShareNotes { member: usize, order: usize },
-    CloseAuction(usize),
-    ReportLosses(usize),
-    ExecuteTrade(usize),
-    AddNotes { member: usize, asset: usize, amounts: Vec<u64> },
-    ExecuteSplit { member: usize, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
+    SubmitOrder(usize),
+    /// Awards the best quote from `rank` on.
+    AwardQuote {
+        order: usize,
+        rank: usize,
+    },
+    CertifyTrade {
+        order: usize,
+        dealer: usize,
+    },
+    ExecuteTrade {
+        order: usize,
+        dealer: usize,
+    },
+    AddProceeds {
+        member: usize,
+        asset: AssetId,
+        amount: u64,
+    },
+    ExecuteSplit {
+        member: usize,
+        asset: AssetId,
+        inputs: Vec<GroupId>,
+        amounts: Vec<u64>,
+    },
 }
 
 #[derive(Default)]
@@ -78,16 +94,13 @@ struct Model {
     inputs: HashMap<(usize, usize), Vec<GroupId>>,
     /// The time from each order to its trade, less the time that it takes without waiting for notes.
     delays_ms: Vec<u64>,
-    /// The orders whose winning quote the ledger has refused, each with its refused attempts that await a loss report.
-    retry_counts: HashMap<usize, usize>,
-    /// The scheduled calls of allocators, by member and time.
-    timers: HashSet<(usize, u64)>,
     input_count: usize,
     split_count: usize,
     split_output_count: usize,
-    shared_count: usize,
-    refused_count: usize,
+    shortfall_count: usize,
     unfunded_count: usize,
+    /// The time in the allocator of the first dealer, which is the busiest.
+    allocator_time: Duration,
 }
 
 fn create_asset_id(asset: usize) -> AssetId {
@@ -140,154 +153,113 @@ impl Model {
         self.steps.insert((self.now_ms + delay_ms, self.next_id), step);
     }
 
-    fn add_notes(&mut self, member: usize, asset: AssetId, amounts: &[u64]) {
+    fn call_allocator<T>(&mut self, member: usize, call: impl FnOnce(&mut Allocator<usize>) -> T) -> T {
+        let start = (member == 0).then(Instant::now);
+        let result = call(&mut self.allocators[member]);
+        self.allocator_time += start.map_or(Duration::ZERO, |start| start.elapsed());
+        result
+    }
+
+    fn replace_notes(&mut self, member: usize, asset: AssetId, inputs: &[GroupId], amounts: &[u64]) {
+        let mut changes: Vec<_> = inputs.iter().map(|&group| NoteChange::Removed { asset, group }).collect();
+        inputs.iter().for_each(|group| _ = self.notes.remove(group).expect("a note is spent only once"));
         for &amount in amounts {
             self.next_id += 1;
             let group = self.next_id.into();
             self.notes.insert(group, amount);
-            self.allocators[member].apply_change(NoteChange::Added { asset, group, amount });
+            changes.push(NoteChange::Added { asset, group, amount });
         }
+        self.call_allocator(member, |allocator| allocator.apply_changes(changes));
     }
 
-    /// Spends `inputs`, and returns their total.
-    fn spend_notes(&mut self, member: usize, asset: AssetId, inputs: &[GroupId]) -> u64 {
-        inputs
-            .iter()
-            .for_each(|&group| self.allocators[member].apply_change(NoteChange::Removed { asset, group }));
-        inputs.iter().filter_map(|group| self.notes.remove(group)).sum()
+    /// Returns whether the request has started.
+    fn request_notes(&mut self, orders: &[Order], member: usize, index: usize) -> bool {
+        let asset = create_asset_id(orders[index].assets[usize::from(member < DEALER_COUNT)]);
+        let needs = [Need::new(asset, orders[index].amount)];
+        self.call_allocator(member, |allocator| allocator.request(index, &needs)).is_ok()
     }
 
-    fn are_unspent(&self, inputs: &[GroupId]) -> bool {
-        inputs.iter().all(|group| self.notes.contains_key(group))
-    }
-
-    fn handle_grant(&mut self, orders: &[Order], member: usize, index: usize, inputs: Vec<GroupId>) {
-        let order = &orders[index];
-        self.inputs.insert((member, index), inputs);
-        if member == order.client {
-            for (&member, think_ms) in order.dealers.iter().zip((0..=MAX_THINK_MS).rev().step_by(10)) {
-                self.schedule_step(think_ms, Step::RequestNotes { member, order: index });
-                self.schedule_step(MAX_QUOTE_WAIT_MS, Step::ShareNotes { member, order: index });
-            }
-        } else if order.dealers.iter().all(|dealer| self.inputs.contains_key(&(*dealer, index))) {
-            self.schedule_step(DECISION_MS, Step::CloseAuction(index));
-        }
-    }
-
-    fn execute_trade(&mut self, order: &Order, index: usize) {
-        let parties = [order.client, order.dealers[0]];
-        let inputs = parties.map(|member| self.inputs.remove(&(member, index)).unwrap_or_default());
-        parties.iter().for_each(|member| self.allocators[*member].release(index));
-        if !inputs.iter().all(|inputs| self.are_unspent(inputs)) {
-            self.refused_count += 1;
-            *self.retry_counts.entry(index).or_default() += 1;
-            return self.schedule_step(0, Step::RequestNotes { member: order.client, order: index });
-        }
+    fn execute_trade(&mut self, order: &Order, index: usize, parties: [usize; 2]) {
         self.delays_ms.push(self.now_ms - order.time_ms - MAX_THINK_MS - DECISION_MS - LEDGER_MS);
         for side in 0..2 {
-            let asset = create_asset_id(order.assets[side]);
-            let change = self.spend_notes(parties[side], asset, &inputs[side]) - order.amount;
-            self.add_notes(parties[side], asset, &[change]);
-            self.input_count += inputs[side].len();
-            let (member, asset) = (parties[1 - side], order.assets[side]);
-            self.schedule_step(WINDOW_MS, Step::AddNotes { member, asset, amounts: vec![order.amount] });
+            let (asset, amount) = (create_asset_id(order.assets[side]), order.amount);
+            let inputs = self.inputs.remove(&(parties[side], index)).expect("both parties have notes");
+            let input_total: u64 = inputs.iter().map(|group| self.notes[group]).sum();
+            self.replace_notes(parties[side], asset, &inputs, &[input_total - amount]);
+            self.input_count += inputs.len();
+            self.schedule_step(WINDOW_MS, Step::AddProceeds { member: parties[1 - side], asset, amount });
         }
     }
 
     /// Returns the members whose allocators may have changed.
     fn run_step(&mut self, orders: &[Order], step: Step) -> Vec<usize> {
         match step {
-            Step::RequestNotes { member, order } => {
-                let asset = create_asset_id(orders[order].assets[usize::from(member < DEALER_COUNT)]);
-                let needs = [Need::new(asset, orders[order].amount)];
-                let (allocator, now_ms) = (&mut self.allocators[member], self.now_ms);
-                let lease = (member < DEALER_COUNT)
-                    .then(|| allocator.lease_notes(now_ms, &[asset], QUOTE_TIMEOUT_MS, order as u64));
-                let has_collided =
-                    member == orders[order].dealers[0] && self.retry_counts.contains_key(&order);
-                let result = match lease {
-                    None => allocator.request(now_ms, order, &needs),
-                    Some(lease) => allocator.request_on_lease(order, &needs, lease),
-                };
-                if has_collided {
-                    allocator.request_exclusive_notes(order);
+            Step::SubmitOrder(order) => {
+                self.unfunded_count += usize::from(!self.request_notes(orders, orders[order].client, order));
+                vec![orders[order].client]
+            }
+            Step::AwardQuote { order, rank } => {
+                let Order { client, dealers, .. } = &orders[order];
+                let winner =
+                    dealers[rank..].iter().find(|dealer| self.request_notes(orders, **dealer, order));
+                if winner.is_none() {
+                    self.unfunded_count += 1;
+                    self.allocators[*client].release(order);
                 }
-                self.unfunded_count += usize::from(result.is_err());
-                vec![member]
+                vec![*winner.unwrap_or(client)]
             }
-            Step::ShareNotes { member, order } => {
-                if self.allocators[member].is_waiting(order) {
-                    self.shared_count += 1;
-                    match self.allocators[member].share_notes(self.now_ms, order) {
-                        Ok(inputs) => self.handle_grant(orders, member, order, inputs),
-                        Err(_) => self.unfunded_count += 1,
-                    }
-                }
-                vec![member]
+            Step::CertifyTrade { order, dealer } => {
+                self.schedule_step(LEDGER_MS, Step::ExecuteTrade { order, dealer });
+                self.call_allocator(dealer, |allocator| allocator.record_certificate(order));
+                vec![dealer]
             }
-            Step::CloseAuction(index) => {
-                let dealers = &orders[index].dealers;
-                self.allocators[dealers[0]].record_match(index);
-                for &dealer in &dealers[1..] {
-                    self.inputs.remove(&(dealer, index));
-                }
-                self.schedule_step(LOSS_REPORT_MS, Step::ReportLosses(index));
-                self.schedule_step(LEDGER_MS, Step::ExecuteTrade(index));
-                dealers.clone()
+            Step::ExecuteTrade { order, dealer } => {
+                let parties = [orders[order].client, dealer];
+                self.execute_trade(&orders[order], order, parties);
+                parties.into()
             }
-            // The next attempt has taken over the reservations.
-            Step::ReportLosses(index) if self.retry_counts.get(&index).is_some_and(|count| *count > 0) => {
-                self.retry_counts.entry(index).and_modify(|count| *count -= 1);
-                Vec::new()
-            }
-            Step::ReportLosses(index) => {
-                let losers = &orders[index].dealers[1..];
-                losers.iter().for_each(|dealer| self.allocators[*dealer].release(index));
-                losers.to_vec()
-            }
-            Step::ExecuteTrade(index) => {
-                self.execute_trade(&orders[index], index);
-                vec![orders[index].client, orders[index].dealers[0]]
-            }
-            Step::AddNotes { member, asset, amounts } => {
-                self.add_notes(member, create_asset_id(asset), &amounts);
+            Step::AddProceeds { member, asset, amount } => {
+                self.replace_notes(member, asset, &[], &[amount]);
                 vec![member]
             }
             Step::ExecuteSplit { member, asset, inputs, amounts } => {
-                if self.are_unspent(&inputs) {
-                    self.spend_notes(member, asset, &inputs);
-                    self.add_notes(member, asset, &amounts);
-                }
-                self.allocators[member].finish_split(asset);
+                self.replace_notes(member, asset, &inputs, &amounts);
                 vec![member]
             }
         }
     }
 
     fn advance_allocator(&mut self, orders: &[Order], member: usize) {
-        for allocation in self.allocators[member].advance(self.now_ms) {
+        let is_dealer = member < DEALER_COUNT;
+        for allocation in self.call_allocator(member, Allocator::advance) {
             match allocation {
-                Allocation::Granted { holder, inputs } => self.handle_grant(orders, member, holder, inputs),
+                Allocation::Granted { holder: order, inputs } => {
+                    self.inputs.insert((member, order), inputs);
+                    if is_dealer {
+                        self.schedule_step(DECISION_MS, Step::CertifyTrade { order, dealer: member });
+                    } else {
+                        self.schedule_step(MAX_THINK_MS, Step::AwardQuote { order, rank: 0 });
+                    }
+                }
+                Allocation::Insufficient { holder: order } if is_dealer => {
+                    self.shortfall_count += 1;
+                    let rank =
+                        orders[order].dealers.iter().take_while(|dealer| **dealer != member).count() + 1;
+                    self.schedule_step(0, Step::AwardQuote { order, rank });
+                }
                 Allocation::Insufficient { .. } => self.unfunded_count += 1,
-                Allocation::Split { asset, inputs, amounts } => {
+                Allocation::Split { asset, inputs, amounts, .. } => {
                     self.split_count += 1;
                     self.split_output_count += amounts.len();
-                    self.schedule_step(SPLIT_MS, Step::ExecuteSplit { member, asset, inputs, amounts });
+                    let delay_ms = LEDGER_MS + 1_000 * amounts.len() as u64 / PROVED_OUTPUTS_PER_SECOND;
+                    self.schedule_step(delay_ms, Step::ExecuteSplit { member, asset, inputs, amounts });
                 }
             }
-        }
-        if let Some(due_ms) = self.allocators[member].get_next_deadline_ms()
-            && self.timers.insert((member, due_ms))
-        {
-            self.schedule_step(
-                due_ms - self.now_ms,
-                Step::AddNotes { member, asset: 0, amounts: Vec::new() },
-            );
         }
     }
 }
 
-/// Members from `first_unsplit_member` on get each holding as one note. A dealer holds `dealer_percent` of its
+/// Members from `first_unsplit_member` on get each holding as one note. The first dealer holds `dealer_percent` of its
 /// obligations.
 fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, dealer_percent: u64) {
     let mut model = Model::default();
@@ -298,23 +270,21 @@ fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, deale
         for holding in dealer_holdings.chain([(order.client, order.assets[0])]) {
             *obligations.entry(holding).or_default() += order.amount;
         }
-        model.schedule_step(order.time_ms, Step::RequestNotes { member: order.client, order: index });
+        model.schedule_step(order.time_ms, Step::SubmitOrder(index));
     }
     let [currency, bond] =
         ["USD", "US91282CLF67"].map(|name| name.parse::<Asset>().expect("the name is valid"));
     for (&(member, asset), obligation) in &obligations {
-        let (role, percent) = if member < DEALER_COUNT {
-            (MemberRole::Dealer, dealer_percent)
-        } else {
-            (MemberRole::Client, 105)
-        };
+        let role = if member < DEALER_COUNT { MemberRole::Dealer } else { MemberRole::Client };
+        let percent = if member == 0 { dealer_percent } else { 105 };
         let (kind, holding) =
             (if asset < CURRENCY_COUNT { &currency } else { &bond }, obligation.div_ceil(100) * percent);
         let amounts =
             if member < first_unsplit_member { split_deposit(role, kind, holding) } else { vec![holding] };
-        model.add_notes(member, create_asset_id(asset), &amounts);
+        model.replace_notes(member, create_asset_id(asset), &[], &amounts);
     }
     let opening_note_count = model.notes.len();
+    model.allocator_time = Duration::ZERO;
     while let Some(((time_ms, _), step)) = model.steps.pop_first() {
         model.now_ms = time_ms;
         model.run_step(orders, step).into_iter().for_each(|member| model.advance_allocator(orders, member));
@@ -323,23 +293,23 @@ fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, deale
     let trade_count = model.delays_ms.len();
     let [p99, p999, max] = [990, 999, 1000].map(|rank| model.delays_ms[(trade_count - 1) * rank / 1000]);
     println!(
-        "| {name} | {} | {p99} / {p999} / {max} | {:.2} | {} / {} | {} / {} / {} | {:.2} / {:.2} |",
+        "| {name} | {} | {p99} / {p999} / {max} | {:.2} | {} / {} | {} / {} | {:.2} / {:.2} | {:.2} |",
         orders.len(),
         model.input_count as f64 / trade_count as f64,
         model.split_count,
         model.split_output_count,
-        model.shared_count,
-        model.refused_count,
+        model.shortfall_count,
         model.unfunded_count,
         opening_note_count as f64 / obligations.len() as f64,
         model.notes.len() as f64 / obligations.len() as f64,
+        model.allocator_time.as_secs_f64() * 1e6 / orders.len() as f64,
     );
 }
 
 fn main() {
     println!(
         "| scenario | orders | wait ms p99 / p99.9 / max | inputs a trade | splits / outputs \
-         | shared / refused / unfunded | notes a holding, start / end |"
+         | shortfalls / unfunded | notes a holding, start / end | first dealer's µs an order |"
     );
     let create_flow = |rate: usize, seconds: usize, min_dealer_count, hot_share| {
         generate_orders(rate * seconds, 1_000 * seconds as u64, CLIENT_COUNT, min_dealer_count, hot_share)
@@ -354,23 +324,20 @@ fn main() {
     };
     let sales = create_hot_flow().map(|order| Order { assets: [0, CURRENCY_COUNT], ..order });
     let flows = [
-        ("2,500/s, 60 s", create_flow(2_500, 60, 1, 0.0)),
-        ("10,000/s, 20 s, 3 to 5 quotes", create_flow(10_000, 20, 3, 0.0)),
-        ("2,500/s, 60 s, one dealer wins 65%", create_hot_flow().collect()),
-        ("the same, and dealers only sell one bond", sales.collect()),
+        ("2,500/s, 60 s", create_flow(2_500, 60, 1, 0.0), 105),
+        ("10,000/s, 20 s, 3 to 5 quotes", create_flow(10_000, 20, 3, 0.0), 105),
+        ("2,500/s, 60 s, one dealer wins 65%", create_hot_flow().collect(), 105),
+        ("the same, and dealers only sell one bond", sales.collect(), 105),
+        ("2,500/s, 60 s, the best dealer on 80% sells out", create_flow(2_500, 60, 3, 0.8), 7),
     ];
-    std::thread::scope(|scope| {
-        for (name, orders) in &flows {
-            scope.spawn(|| run_scenario(name, orders, usize::MAX, 105));
-        }
-    });
-    for (dealer_percent, duration_ms) in
-        [105, 2_000].into_iter().flat_map(|percent| [1, 100, 1_000].map(|ms| (percent, ms)))
-    {
-        let name = format!("burst in {duration_ms} ms, one note, dealers hold {dealer_percent}%");
-        let orders: Vec<_> = (generate_orders(200, duration_ms, 1, 1, 0.0).into_iter())
+    for (name, orders, dealer_percent) in &flows {
+        run_scenario(name, orders, usize::MAX, *dealer_percent);
+    }
+    for (order_count, duration_ms) in [(200, 1), (200, 100), (200, 1_000), (1_000, 200)] {
+        let name = format!("{order_count} orders in {duration_ms} ms from one note");
+        let orders: Vec<_> = (generate_orders(order_count, duration_ms, 1, 1, 0.0).into_iter())
             .map(|order| Order { assets: [0, CURRENCY_COUNT], ..order })
             .collect();
-        run_scenario(&name, &orders, DEALER_COUNT, dealer_percent);
+        run_scenario(&name, &orders, DEALER_COUNT, 105);
     }
 }

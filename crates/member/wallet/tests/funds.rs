@@ -1,4 +1,4 @@
-//! Memos, and splits whose outputs are used before the ledger has executed them.
+//! Memos, and splits as the ledger applies them.
 
 use vireo_crypto::Digest;
 use vireo_protocol::{AssetId, Event, Payment, PaymentEffects, PaymentKind, list_input_nullifiers};
@@ -6,7 +6,7 @@ use vireo_prover::{
     PaymentDraft, PayoutDraft, create_payment,
     testing::{TestNetwork, derive_test_keys},
 };
-use vireo_wallet::{Allocation, Funds, GroupId, Need, Wallet, open_events};
+use vireo_wallet::{Allocation, Funds, GroupId, Need, SplitId, Wallet, open_events};
 
 const MEMBER: &str = "client-0";
 
@@ -46,14 +46,12 @@ impl Fixture {
         }
     }
 
-    /// Deposits 100, lets three requests for 30 split it, and returns the split with the notes that they get.
-    fn start_split(&mut self) -> (Payment, Vec<GroupId>) {
+    /// Deposits 100, and returns the split that three requests for 30 start.
+    fn start_split(&mut self) -> (SplitId, Payment) {
         let (keys, deposit) = (derive_test_keys(MEMBER), self.create_deposit(100));
         self.apply_payments(&[deposit]);
-        (0..3).for_each(|holder| {
-            self.funds.allocator.request(0, holder, &[Need::new(self.asset, 30)]).unwrap()
-        });
-        let Some(Allocation::Split { inputs, amounts, .. }) = self.funds.allocator.advance(0).pop() else {
+        (0..3).for_each(|holder| self.funds.allocator.request(holder, &[Need::new(self.asset, 30)]).unwrap());
+        let Some(Allocation::Split { id, inputs, amounts, .. }) = self.funds.allocator.advance().pop() else {
             panic!("expected a split")
         };
         let draft = PaymentDraft {
@@ -66,22 +64,15 @@ impl Fixture {
             }],
             expiry_ms: 1,
         };
-        let split = create_payment(&keys, &self.network.configuration, draft, &mut self.network.rng).unwrap();
-        let nullifier = split.body.compute_nullifier(self.network.configuration.get_network_id());
-        self.funds.add_split(nullifier, &inputs, &split.body.payouts[0], &keys.viewing_key);
-        let granted_inputs =
-            self.funds.allocator.advance(0).into_iter().flat_map(|allocation| match allocation {
-                Allocation::Granted { inputs, .. } => inputs,
-                _ => Vec::new(),
-            });
-        (split, granted_inputs.collect())
+        (id, create_payment(&keys, &self.network.configuration, draft, &mut self.network.rng).unwrap())
     }
 
-    fn finish_split(&mut self, split: &Payment) {
-        self.funds.finish_split(
-            &split.body.compute_nullifier(self.network.configuration.get_network_id()),
-            self.asset,
-        );
+    fn list_granted_inputs(&mut self) -> Vec<GroupId> {
+        let inputs = self.funds.allocator.advance().into_iter().flat_map(|allocation| match allocation {
+            Allocation::Granted { inputs, .. } => inputs,
+            _ => Vec::new(),
+        });
+        inputs.collect()
     }
 
     /// Returns the available and the reserved amount, and the allocator's total.
@@ -105,26 +96,26 @@ fn count_only_the_notes_that_their_memos_open() {
 }
 
 #[test]
-fn keep_reservations_of_expected_notes_when_their_split_applies() {
+fn grant_the_outputs_of_a_split_once_the_ledger_has_applied_it() {
     let mut fixture = Fixture::new();
-    let (split, inputs) = fixture.start_split();
-    let expected_inputs = fixture.funds.create_funding(&inputs).unwrap().get_inputs().to_vec();
-    assert_eq!(fixture.get_amounts(), [10, 90, 100]);
+    let (id, split) = fixture.start_split();
+    assert_eq!(fixture.list_granted_inputs(), []);
 
-    fixture.apply_payments(std::slice::from_ref(&split));
-    fixture.finish_split(&split);
+    fixture.apply_payments(&[split]);
+    fixture.funds.allocator.cancel_split(id);
 
+    let inputs = fixture.list_granted_inputs();
+    assert_eq!((inputs.len(), fixture.funds.are_on_ledger(&inputs)), (3, true));
     assert_eq!(fixture.get_amounts(), [10, 90, 100]);
-    assert_eq!(fixture.funds.create_funding(&inputs).unwrap().get_inputs(), expected_inputs);
 }
 
 #[test]
 fn return_the_inputs_of_a_split_that_fails() {
     let mut fixture = Fixture::new();
-    let (split, inputs) = fixture.start_split();
+    let (id, _) = fixture.start_split();
+    assert_eq!(fixture.get_amounts(), [0, 100, 100]);
 
-    fixture.finish_split(&split);
+    fixture.funds.allocator.cancel_split(id);
 
     assert_eq!(fixture.get_amounts(), [100, 0, 100]);
-    assert!(fixture.funds.create_funding(&inputs).is_none());
 }

@@ -26,14 +26,15 @@ struct Account {
 
 impl Account {
     fn replace_notes(&mut self, inputs: &[GroupId], amounts: &[u64]) {
-        for &group in inputs {
-            self.allocator.apply_change(NoteChange::Removed { asset: ASSET, group });
-        }
-        for &amount in amounts {
-            let group = self.amounts.len() as GroupId;
-            self.amounts.push(amount);
-            self.allocator.apply_change(NoteChange::Added { asset: ASSET, group, amount });
-        }
+        let removed = inputs.iter().map(|&group| NoteChange::Removed { asset: ASSET, group });
+        let groups = self.amounts.len() as GroupId..;
+        let added = amounts.iter().zip(groups).map(|(&amount, group)| NoteChange::Added {
+            asset: ASSET,
+            group,
+            amount,
+        });
+        self.allocator.apply_changes(removed.chain(added));
+        self.amounts.extend(amounts);
     }
 }
 
@@ -59,9 +60,9 @@ fn give_a_split_as_many_outputs_whatever_the_holding_and_the_requests() {
         account.replace_notes(&[], &[holding]);
         for holder in 0..5 {
             let need = Need::new(ASSET, rng.random_range(1..=max_request));
-            account.allocator.request(0, holder, &[need]).unwrap();
+            account.allocator.request(holder, &[need]).unwrap();
         }
-        match &account.allocator.advance(100)[..] {
+        match &account.allocator.advance()[..] {
             [Allocation::Split { amounts, .. }] => amounts.len(),
             _ => panic!("expected one split of {holding}"),
         }
@@ -86,15 +87,14 @@ fn list_shapes(seed: u64, scale: u64) -> Vec<Shape> {
     for time_ms in (0..20_000).step_by(10) {
         for holder in holders.by_ref().take(if rng.random_bool(0.2) { 8 } else { 0 }) {
             let need = Need::new(ASSET, requests[holder as usize]);
-            account.allocator.request(time_ms, holder, &[need]).unwrap();
+            account.allocator.request(holder, &[need]).unwrap();
         }
-        for allocation in account.allocator.advance(time_ms) {
+        for allocation in account.allocator.advance() {
             match allocation {
                 Allocation::Granted { holder, inputs } => trades.push_back((time_ms + 300, holder, inputs)),
                 Allocation::Split { inputs, amounts, .. } => {
                     shapes.push(Shape { time_ms, input_count: inputs.len(), output_count: amounts.len() });
                     account.replace_notes(&inputs, &amounts);
-                    account.allocator.finish_split(ASSET);
                 }
                 Allocation::Insufficient { holder } => panic!("holder {holder} is funded"),
             }
