@@ -69,8 +69,9 @@ impl<H: Copy> NotePool<H> {
             }
             // Settlement nodes count outputs, so the count follows only from the number of requests and the inputs'
             // share of the holding. Zeros replace the notes that `size` does not allow.
-            let output_count =
-                (target_count * u128::from(total)).div_ceil(self.notes.get_total()).min(MAX_SPLIT_OUTPUTS);
+            let per_mille_count = 1_000 * target_count * u128::from(total) / self.notes.get_total();
+            // Equal notes give whole counts, which must not depend on the notes' remainders.
+            let output_count = per_mille_count.saturating_sub(1).div_ceil(1_000).min(MAX_SPLIT_OUTPUTS);
             let (tickets, mut amounts) = self.take_exact_waiters(total, output_count as usize - 1);
             let remainder = total - amounts.iter().sum::<u64>();
             let spare_count = u128::from(remainder).div_ceil(size).min(output_count - amounts.len() as u128);
