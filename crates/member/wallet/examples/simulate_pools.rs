@@ -42,7 +42,7 @@ const DECISION_MS: u64 = 130;
 /// From a certificate, or from the proof of a split, until the gateway has the receipt.
 const LEDGER_MS: u64 = 250;
 /// The number of a split's outputs that one thread proves in a second.
-const PROVED_OUTPUTS_PER_SECOND: u64 = 2_000;
+const PROVED_OUTPUTS_PER_SECOND: u64 = 30_000;
 const WINDOW_MS: u64 = 20_000;
 
 struct Order {

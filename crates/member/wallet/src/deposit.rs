@@ -5,9 +5,8 @@ use vireo_market::{Asset, MemberRole};
 /// Returns the amounts of the notes of a deposit of `amount` minor units, which are equal within one unit.
 ///
 /// Settlement nodes count notes, so the count must not depend on `amount`, even if that makes some notes zero.
-/// Each concurrent order or quote needs a note of its own, and each note costs a range proof. A dealer gets more
-/// than a client because a quote cannot wait, and cash more than a bond because many instruments share it.
-/// A pool splits under pressure only while two notes are held, so with fewer than three an order waits for change.
+/// Each concurrent order or award needs a note of its own, and each note costs a range proof. A dealer gets more
+/// than a client because it trades more often, and cash more than a bond because many instruments share it.
 pub fn split_deposit(role: MemberRole, asset: &Asset, amount: u64) -> Vec<u64> {
     let note_count = match (role, asset) {
         (MemberRole::Client, Asset::Bond(_)) => 3,

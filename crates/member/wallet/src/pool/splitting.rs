@@ -6,9 +6,9 @@ use super::{NotePool, Owner, PoolOutcome, Ticket};
 use crate::{GroupId, deposit::divide_evenly};
 
 /// The target number of notes for each request that is queued or holds notes.
-pub(super) const NOTES_PER_REQUEST: usize = 8;
+pub(super) const NOTES_PER_REQUEST: usize = 4;
 /// A free note above this multiple of the target size is split.
-const MAX_SIZE_RATIO: u128 = 6;
+const MAX_SIZE_RATIO: u128 = 3;
 /// With fewer requests a pool never splits, so that a single unfilled order leaves no record.
 const MIN_SPLIT_REQUEST_COUNT: usize = 3;
 /// Bounds the time to prove one split.
@@ -94,7 +94,7 @@ impl<H: Copy> NotePool<H> {
     }
 
     /// Takes up to `max_count` waiters that `input_total` covers from the head of the queue, while the other free notes
-    /// total less than twice the waiters' amounts. Returns their tickets and amounts.
+    /// total less than the waiters' amounts. Returns their tickets and amounts.
     ///
     /// It stops at a request for several assets, since those must get their notes in one order.
     fn take_exact_waiters(&mut self, input_total: u64, max_count: usize) -> (Vec<Ticket>, Vec<u64>) {
@@ -102,7 +102,7 @@ impl<H: Copy> NotePool<H> {
         let mut waiting_total: u128 = self.waiters.values().map(|waiter| u128::from(waiter.amount)).sum();
         let (mut tickets, mut amounts, mut remainder) = (Vec::new(), Vec::new(), input_total);
         while tickets.len() < max_count
-            && free_total < 2 * waiting_total
+            && free_total < waiting_total
             && let Some(entry) = self.waiters.first_entry()
             && entry.get().has_single_asset()
             && entry.get().amount <= remainder
