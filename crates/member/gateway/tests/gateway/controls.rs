@@ -1,7 +1,7 @@
 //! Dealer limits, the kill switch, and the record of failed orders.
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, rpc::LedgerRequest, wire::Envelope};
+use vireo_protocol::{Mode, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::fixture::*;
@@ -182,7 +182,7 @@ fn sign_and_report_the_shorter_expiry_of_a_quote() {
     assert_eq!(error.code, ErrorCode::InvalidArgument);
     let auction = &fixture.auctions[0].1;
     let quotes = auction.responses.iter().filter_map(|response| response.as_quote());
-    let expiry_ms = quotes.map(|quote| quote.authorization.body.expiry_ms).min().unwrap();
+    let expiry_ms = quotes.map(|quote| quote.expiry_ms).min().unwrap();
     let reported_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
     assert!(expiry_ms.abs_diff(quoted_ms + lifetime_ms) < 500);
     assert!((expiry_ms..auction.order.get_authorization().expiry_ms).contains(&reported_ms));
@@ -191,8 +191,8 @@ fn sign_and_report_the_shorter_expiry_of_a_quote() {
 }
 
 #[test]
-fn reserve_nothing_for_a_client_past_its_cap() {
-    for (percent, expected_reserved) in [(26, 4 * MILLION), (25, 2 * MILLION), (0, 0)] {
+fn reserve_nothing_for_a_request_whatever_the_cap() {
+    for percent in [100, 26, 25, 0] {
         let mut fixture = Fixture::new(8);
         fixture.deposit_notes(CLIENT, "USD", &[MILLION; 4]);
         fixture.deposit_notes(BEST_DEALER, BOND_ID, &[2 * MILLION; 4]);
@@ -206,16 +206,16 @@ fn reserve_nothing_for_a_client_past_its_cap() {
         }
         fixture.run_for(100);
 
-        assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], expected_reserved, "{percent}%");
+        assert_eq!(fixture.get_balance(BEST_DEALER, BOND_ID)[1], 0, "{percent}%");
+        assert!(fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
     }
 }
 
 #[test]
-fn merge_the_notes_of_a_dealer_that_leases_none() {
+fn merge_the_notes_of_a_dealer_for_its_award() {
     let mut fixture = Fixture::new(8);
     fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION]);
     (0..4).for_each(|_| fixture.deposit_notes(BEST_DEALER, BOND_ID, &[MILLION / 200; 500]));
-    set_limits(&mut fixture, DealerLimits { max_client_reserved_percent: 0, ..Default::default() }).unwrap();
 
     fixture.submit_order(&create_order("a", 10 * MILLION, Mode::Proven)).unwrap();
 
@@ -265,25 +265,22 @@ fn refuse_an_order_that_waits_for_notes_once_the_limits_forbid_it() {
 }
 
 #[test]
-fn decline_a_waiting_quote_once_the_limits_forbid_it() {
-    let mut fixture = Fixture::new(11);
-    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
-    fixture.deposit_notes(BEST_DEALER, BOND_ID, &[10 * MILLION]);
-    // The dealer's splits never reach the ledger, so its quotes collide and then wait for notes.
-    fixture.simulation.set_message_filter(|sender, envelope| {
-        *sender != get_gateway(BEST_DEALER) || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
-    });
-    for order_id in ["a", "b", "c", "d"] {
-        let dealers = vec![parse_member(BEST_DEALER)];
-        fixture.start_order(&NewOrder { dealers, ..create_order(order_id, MILLION, Mode::Proven) });
+fn send_no_quote_after_the_reply_to_the_kill_switch() {
+    for delay_ms in [0, 5, 30] {
+        let mut fixture = Fixture::new_funded(11);
+        let request_id = wait_for_request(&mut fixture, &create_order("a", MILLION, Mode::Proven));
+        let (member, prices) = (parse_member(BEST_DEALER), vec![fixture.get_bond().parse_price("99").unwrap()]);
+        fixture.simulation.conditions.sync_delay_ms = 100..=100;
+        let call_id = fixture.start_call(BEST_DEALER, Call::Quote { member, request_id, prices, lifetime_ms: None });
+        fixture.run_for(delay_ms);
+
+        set_kill_switch(&mut fixture, BEST_DEALER, true);
+        let messages = crate::dealer_funding::record_messages(&mut fixture);
+
+        let is_sent = fixture.wait_for_reply(call_id) == Ok(Reply::Quote(QuoteState::Sent));
+        fixture.wait_for_settlement("a", if is_sent { BEST_DEALER } else { DEALERS[0] });
+        assert!(messages.borrow().responses.iter().all(|(_, response)| response.as_quote().is_none()));
     }
-    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Waiting)));
-
-    set_bond_limits(&mut fixture, InstrumentLimits { max_quantity: Some(1), ..Default::default() }).unwrap();
-    fixture.run_for(2_000);
-
-    let states = fixture.list_quote_states(BEST_DEALER);
-    assert!(states.contains(&QuoteState::Declined(DeclineReason::SizeLimit)), "{states:?}");
 }
 
 #[test]

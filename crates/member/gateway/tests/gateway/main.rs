@@ -6,6 +6,7 @@ mod client;
 mod controls;
 mod cover_prices;
 mod deadlines;
+mod dealer_funding;
 mod dishonest_members;
 mod distributions;
 mod faults;

@@ -61,7 +61,7 @@ fn trade_once_at_the_accepted_price_without_asking_the_dealer_again() {
     let trade = fixture.wait_for_settlement("a", DEALERS[0]);
     assert_eq!(Ok(trade.lines[0].price), fixture.get_bond().parse_price("99.75"));
     let quote = fixture.auctions[0].1.responses[0].as_quote().unwrap();
-    assert!(quote.authorization.body.expiry_ms < trade.accepted.ledger_time_ms + 2_000);
+    assert!(quote.expiry_ms < trade.accepted.ledger_time_ms + 2_000);
 
     fixture.simulation.crash_node(get_gateway(CLIENT));
     fixture.simulation.restart_node(get_gateway(CLIENT));
@@ -230,9 +230,9 @@ fn apply_no_price_after_a_correction_of_the_maturity() {
     assert_eq!(fixture.count_trades(), 0);
 }
 
-/// Returns the state of a price that is given 100 ms before the quote timeout from its event, which the dealer's program
-/// reads `delay_ms` after the request, just after its gateway's restart.
-fn answer_price_request_after_reconnection(delay_ms: u64) -> QuoteState {
+/// Returns the time that the stated deadline leaves a program, and the state of a price that it gives `margin_ms` before
+/// that deadline. The program reads the request `delay_ms` after it was made, just after its gateway's restart.
+fn answer_price_request_after_reconnection(delay_ms: u64, margin_ms: i64) -> (u64, QuoteState) {
     let (mut fixture, member) = (Fixture::new_funded(13), parse_member(DEALERS[1]));
     let gateway = get_gateway(DEALERS[1]);
     fixture.prices.remove(DEALERS[1]);
@@ -246,32 +246,38 @@ fn answer_price_request_after_reconnection(delay_ms: u64) -> QuoteState {
     fixture.run_for(delay_ms);
     fixture.simulation.set_message_filter(|_, _| true);
     fixture.resend_calls();
-    let find_request_id = |fixture: &Fixture| {
+    let find_request = |fixture: &Fixture| {
         fixture.events.iter().find_map(|event| match &event.kind {
-            EventKind::Request(request) if event.member == member => Some(request.request_id),
+            EventKind::Request(request) if event.member == member => Some(request.clone()),
             _ => None,
         })
     };
-    fixture.run_until(|fixture| find_request_id(fixture).is_some());
-    fixture.run_for(fixture.network.market.quote_timeout_ms - 100);
+    fixture.run_until(|fixture| find_request(fixture).is_some());
+    let QuoteRequest { request_id, deadline_unix_ms, .. } = find_request(&fixture).unwrap();
+    let remaining_ms = deadline_unix_ms.unwrap() - fixture.simulation.get_time_ms();
+    fixture.run_for(remaining_ms.strict_sub_signed(margin_ms));
 
-    let (request_id, prices) = (find_request_id(&fixture).unwrap(), vec![1 << 40]);
+    let prices = vec![1 << 40];
     let call = Call::Quote { member, request_id, prices, lifetime_ms: None };
     let Ok(Reply::Quote(state)) = fixture.send_call(DEALERS[1], call) else { panic!("the quote failed") };
     let Ok(Reply::Prices(report)) = fixture.wait_for_reply(call_id) else { panic!("the request failed") };
     assert_eq!(matches!(report.answers[1].1, PriceAnswer::Quoted { .. }), state == QuoteState::Sent);
-    state
+    (remaining_ms, state)
 }
 
 #[test]
 fn show_the_price_of_a_program_that_reconnects_after_the_request() {
-    assert_eq!(answer_price_request_after_reconnection(400), QuoteState::Sent);
+    let (remaining_ms, state) = answer_price_request_after_reconnection(400, 10);
+
+    assert!(remaining_ms >= 1_000, "remaining_ms {remaining_ms} is under the quote timeout");
+    assert_eq!(state, QuoteState::Sent);
 }
 
 #[test]
-#[should_panic(expected = "the price is late")]
 fn show_the_price_of_a_program_that_reconnects_over_a_quote_timeout_after_the_request() {
-    assert_ne!(answer_price_request_after_reconnection(1_400), QuoteState::Late, "the price is late");
+    let states = [10, -200].map(|margin_ms| answer_price_request_after_reconnection(1_400, margin_ms).1);
+
+    assert_eq!(states, [QuoteState::Sent, QuoteState::Late]);
 }
 
 #[test]

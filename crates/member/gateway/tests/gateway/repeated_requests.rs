@@ -2,15 +2,16 @@
 
 use std::{cell::RefCell, rc::Rc};
 
+use vireo_crypto::Digest;
 use vireo_gateway::api::*;
 use vireo_market::{Order, RequestTerms, messages::ToMember};
 use vireo_protocol::{
     Mode,
-    wire::{Channel, Envelope},
+    wire::Channel,
 };
-use vireo_prover::testing::{derive_test_key, derive_test_keys};
+use vireo_prover::testing::derive_test_keys;
 
-use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+use crate::{dealer_funding::send_request, fixture::*, modified_gateway::FAULTY_CLIENT};
 
 const DEALER: &str = DEALERS[1];
 /// That of a correct gateway.
@@ -23,8 +24,7 @@ fn ask_dealer(
     delay_ms: u64,
     prices: &[&str],
 ) -> Result<QuoteState, ErrorCode> {
-    let message = ToMember::Requests(vec![(derive_test_key(DEALER), order.request.clone().into())]);
-    fixture.simulation.send_message(get_decision_node(0, 0), Envelope::new(get_gateway(DEALER), &message));
+    send_request(fixture, order, get_decision_node(0, 0));
     fixture.run_for(delay_ms);
     fixture.answer_latest_request(DEALER, prices).map(|reply| match reply {
         Reply::Quote(state) => state,
@@ -70,20 +70,20 @@ fn stop_dealer(fixture: &mut Fixture) {
 }
 
 #[test]
-fn report_no_signed_quote_as_declined_until_it_has_expired() {
-    for has_lost_disk in [false, true] {
+fn report_no_signed_quote_as_declined() {
+    for (has_lost_disk, expected_error, expected_states) in
+        [(false, ErrorCode::Conflict, &[QuoteState::Expired][..]), (true, ErrorCode::NotFound, &[])]
+    {
         let (mut fixture, order) = create_signed_order();
         assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Ok(QuoteState::Sent));
         fixture.run_for(100);
         stop_dealer(&mut fixture);
         restart_gateway(&mut fixture, has_lost_disk);
 
-        assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Waiting));
+        assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Err(expected_error));
 
-        fixture.run_until(|fixture| !fixture.list_quote_states(DEALER).is_empty());
-        let ledger_time_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
-        assert!(ledger_time_ms >= order.get_authorization().expiry_ms);
-        assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Declined(DeclineReason::KillSwitch)]);
+        fixture.run_for(10_000);
+        assert_eq!(fixture.list_quote_states(DEALER), expected_states);
     }
 }
 
@@ -98,14 +98,44 @@ fn decline_an_order_at_once_if_it_was_signed_after_the_restart() {
     assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
 }
 
+fn list_request_ids(fixture: &Fixture) -> Vec<Digest> {
+    let find_id = |event: &MemberEvent| match &event.kind {
+        EventKind::Request(request) => Some(request.request_id),
+        _ => None,
+    };
+    fixture.events.iter().filter_map(find_id).collect()
+}
+
+/// Repeats the request of `order`, and then gives `prices` for the id under which the dealer first saw it.
+fn answer_first_request(fixture: &mut Fixture, order: &Order, prices: &[&str]) -> Result<Reply, ErrorCode> {
+    send_request(fixture, order, get_decision_node(0, 0));
+    fixture.run_for(100);
+    let (member, request_id) = (parse_member(DEALER), list_request_ids(fixture)[0]);
+    let prices = Vec::from_iter(prices.iter().map(|price| fixture.get_bond().parse_price(price).unwrap()));
+    let call = match prices.is_empty() {
+        true => Call::Decline { member, request_id },
+        false => Call::Quote { member, request_id, prices, lifetime_ms: None },
+    };
+    fixture.send_call(DEALER, call).map_err(|error| error.code)
+}
+
+/// Without its log a gateway may show the request again, but only under a new id.
 fn check_request_stays_ended(fixture: &mut Fixture, order: &Order, has_lost_disk: bool) {
     restart_gateway(fixture, has_lost_disk);
     fixture.change_quotes(DEALER, |_| panic!("an ended request is quoted"));
 
-    let result = ask_dealer(fixture, order, 100, &["99.5"]);
+    let result = answer_first_request(fixture, order, &["99.5"]);
     fixture.run_for(100);
 
-    assert_eq!(result, Err(ErrorCode::NotFound));
+    let request_ids = list_request_ids(fixture);
+    assert!(!request_ids[1..].contains(&request_ids[0]), "an ended request is shown again");
+    match result {
+        Err(ErrorCode::NotFound) => {}
+        Err(ErrorCode::Conflict) | Ok(Reply::Quote(QuoteState::Late | QuoteState::Declined(_))) => {
+            assert_eq!(request_ids.len(), 1, "a logged request is shown again")
+        }
+        result => panic!("an ended request takes a quote: {result:?}"),
+    }
 }
 
 #[test]
@@ -151,8 +181,7 @@ fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_
 fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_event() {
     let (mut fixture, order) = create_signed_order();
     fixture.simulation.conditions.sync_delay_ms = 200..=200;
-    let message = ToMember::Requests(vec![(derive_test_key(DEALER), order.request.clone().into())]);
-    fixture.simulation.send_message(get_decision_node(0, 0), Envelope::new(get_gateway(DEALER), &message));
+    send_request(fixture, order, get_decision_node(0, 0));
     fixture.run_for(100);
     fixture.start_call(DEALER, Call::SetKillSwitch { member: parse_member(DEALER), is_on: true });
     fixture.run_until(|fixture| !fixture.list_quote_states(DEALER).is_empty());
@@ -188,7 +217,7 @@ fn sign_no_quote_for_a_request_that_was_declined_while_a_standby_waited() {
     fixture.simulation.attach_process(gateway, standby);
     fixture.run_for(1_000);
 
-    assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99.5"]), Err(ErrorCode::NotFound));
+    assert_eq!(answer_first_request(&mut fixture, &order, &["99.5"]), Err(ErrorCode::NotFound));
 }
 
 /// Returns an order that is signed `header_age_ms` after the last block.
@@ -246,7 +275,7 @@ fn report_no_unlogged_quote_as_declined_after_a_start_from_an_old_header() {
     fixture.simulation.roll_back_node(get_gateway(DEALER), synced_count);
     restart_gateway(&mut fixture, false);
 
-    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Waiting));
+    assert_eq!(answer_first_request(&mut fixture, &order, &[]), Err(ErrorCode::NotFound));
 }
 
 /// The gateway runs for `duration_ms` after the decline, and then returns with its disk from before the request.
@@ -267,7 +296,6 @@ fn sign_no_quote_for_a_declined_request_on_an_older_disk() {
 }
 
 #[test]
-#[should_panic(expected = "an ended request is quoted")]
 fn sign_no_quote_for_a_declined_request_on_a_copy_of_the_disk_from_just_before_the_crash() {
     check_decline_on_older_disk(0);
 }
@@ -350,7 +378,6 @@ fn keep_the_best_quote_for_an_order_that_may_predate_a_disk_loss() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(\"dealer-0\")")]
 fn keep_the_best_quote_for_a_short_lived_order_that_may_predate_a_disk_loss() {
     check_best_quote_after_disk_loss(create_replicated_fixture(), 300, Some(3_000));
 }

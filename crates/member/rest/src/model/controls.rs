@@ -32,8 +32,7 @@ pub(crate) struct InstrumentLimits {
 pub(crate) struct Limits {
     /// How long the ledger honours any quote, at most. The minimum is `quote_timeout_ms` plus 1000.
     quote_lifetime_ms: Option<u64>,
-    /// The share of the dealer's notes of an asset that one client's requests may hold reserved. Past it the
-    /// client still gets quotes, but they reserve nothing until they win. The default is 100.
+    /// Accepted and returned, without effect: a request reserves no note. The default is 100.
     #[schema(maximum = 100)]
     max_client_reserved_percent: Option<u8>,
     /// How many of one client's requests a minute may end without a trade, since the dealer last won one of them.
