@@ -2,6 +2,7 @@
 //!
 //! Unless stated, a holding is 1.05 times its owner's obligations. It prints how long requests wait for notes, and how many
 //! inputs, splits and CPU that takes.
+#![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::{
     collections::{BTreeMap, HashMap},
