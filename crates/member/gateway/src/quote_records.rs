@@ -37,7 +37,7 @@ pub(crate) struct Answer {
     pub state: QuoteState,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AnswerRecord {
     pub order_digest: Digest,
     pub request: Arc<Request>,
@@ -46,7 +46,7 @@ pub(crate) struct AnswerRecord {
     pub response: Response,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FundingRecord {
     pub order_digest: Digest,
     pub dealer: PublicKey,
