@@ -52,8 +52,6 @@ pub(crate) enum SyncAction {
     /// The latest response or funding of each of these requests.
     ConfirmQuotes(Vec<QuoteKey>),
     SendControls,
-    /// The log reflects the page of failures with this version.
-    ConfirmPage(u64),
 }
 
 pub(crate) enum Completed {

@@ -283,7 +283,6 @@ impl GatewayCore {
                 }
                 SyncAction::ConfirmQuotes(keys) => dealers.confirm_quotes(context, keys),
                 SyncAction::SendControls => context.send_controls(),
-                SyncAction::ConfirmPage(version) => context.replicas.failures.confirm_page(version),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     api::FailedOrder,
-    context::{Context, SyncAction, count_bytes},
+    context::{Context, count_bytes},
     failures::TagAliases,
     finished::{Fingerprint, Finished, Outcome, create_key},
     storage::LogRecord,
@@ -47,13 +47,13 @@ pub(crate) struct FinalFailure {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Page {
     number: u64,
-    /// The highest version of a page that a gateway's log was known to have synced before this write.
-    synced_version: u64,
+    /// Stored by earlier releases, and never read.
+    reserved_version: u64,
     /// Whether this page and the earlier ones include the failures that the log had before the first page.
     is_backfilled: bool,
     failures: Vec<FinalFailure>,
-    /// Two times that earlier releases have stored here, and that nothing reads.
-    reserved: [u64; 2],
+    /// Stored by earlier releases, and never read.
+    reserved_times_ms: [u64; 2],
     /// Those of `failures`. They are stored after the shard, so a delta has none.
     #[borsh(skip)]
     tag_aliases: TagAliases,
@@ -123,8 +123,6 @@ pub(crate) struct FailureReplicas {
     min_backfilled_number: u64,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
-    /// The [`Page::synced_version`] of the next write.
-    synced_version: u64,
     /// Whether this process has completed a write.
     pub(super) is_restored: bool,
     /// The local time until which this process knows every final failure. It is `None` once that has passed.
@@ -148,11 +146,6 @@ pub(crate) struct FailureReplicas {
 }
 
 impl FailureReplicas {
-    /// Applies a [`SyncAction::ConfirmPage`].
-    pub fn confirm_page(&mut self, version: u64) {
-        self.synced_version = self.synced_version.max(version);
-    }
-
     /// Returns whether no other process can have reported a final failure that this one lacks.
     pub fn is_exclusive(&self, now_ms: u64) -> bool {
         Some(now_ms) < self.exclusive_until_ms
@@ -234,7 +227,7 @@ impl Context {
                 apply_failure(self, failure);
             }
             self.log.append_change(self.replicas.create_log_record());
-            self.log.run_after_sync(SyncAction::ConfirmPage(self.replicas.failures.version));
+            self.log.request_sync();
         }
         let replicas = &self.replicas.failures;
         if has_adopted_pages || is_first_write {
@@ -317,9 +310,7 @@ impl Context {
             {
                 page.failures.extend(content.failures);
                 page.failures.sort_by_key(|failure| failure.order.tag);
-                (*page_version, page.synced_version) = (version, content.synced_version);
-                (page.is_backfilled, page.max_expiry_ms) = (content.is_backfilled, content.max_expiry_ms);
-                page.ledger_lag_ms = content.ledger_lag_ms;
+                (*page_version, page.is_backfilled) = (version, content.is_backfilled);
             }
         }
         let list_numbers = || pages.iter().map(|(_, page)| page.number);
@@ -357,7 +348,6 @@ impl Context {
                 }
             }
             replicas.version = version;
-            replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
                 replicas.page = page;
             }
@@ -417,7 +407,6 @@ impl Context {
 
     fn start_write(&mut self, index: u16, version: u64, content: Page) {
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        let content = Page { synced_version: replicas.synced_version, ..content };
         // No failure precedes the first page, so it has a shard only if aliases follow.
         if index < FIRST_DELTA_INDEX && (content.number > 0 || !content.tag_aliases.is_empty()) {
             let shard = replicas.filter.get_shard(content.get_position());
