@@ -139,7 +139,7 @@ pub enum HistoryRecord {
     },
     /// The last entry of a complete run.
     End,
-    /// A dealer was told that its quote is lost, late or declined.
+    /// A dealer was told that its quote is lost, late, declined or short of funds.
     QuoteEnded {
         member: MemberId,
         order_alias: OrderAlias,

@@ -214,7 +214,7 @@ impl<'a> AuctionAudit<'a> {
         })
     }
 
-    /// Returns whether `quote` was entitled to take part in its auction. A decline for the dealer's holdings, or a
+    /// Returns whether `quote` was entitled to take part in its auction. A decline for the dealer's holdings, a shortfall or a
     /// refusal by the ledger, removes that right only if the dealer may have been unable to deliver.
     ///
     /// `open_ms` is the time from the order's submission to its trade or failure.
@@ -248,9 +248,10 @@ impl<'a> AuctionAudit<'a> {
             Some(QuoteState::Late) => {
                 is_called_promptly || (has_every_response && is_sent_within(order_us, timeout_ms / 2))
             }
-            Some(QuoteState::Declined(DeclineReason::Insufficient | DeclineReason::Reserved)) => {
-                self.can_deliver(order, quote)
-            }
+            Some(
+                QuoteState::Shortfall
+                | QuoteState::Declined(DeclineReason::Insufficient | DeclineReason::Reserved),
+            ) => self.can_deliver(order, quote),
             Some(_) => false,
             None => {
                 is_sent_within(attempt_us.max(order_us), timeout_ms / 2)

@@ -48,7 +48,8 @@ fn create_event_record(member: MemberId, kind: EventKind) -> Option<HistoryRecor
         EventKind::Quote {
             request_id,
             order_alias,
-            state: state @ (QuoteState::Lost | QuoteState::Shortfall | QuoteState::Late | QuoteState::Declined(_)),
+            state:
+                state @ (QuoteState::Lost | QuoteState::Shortfall | QuoteState::Late | QuoteState::Declined(_)),
             ..
         } => Some(HistoryRecord::QuoteEnded { member, order_alias, request_id, state }),
         _ => None,
@@ -96,7 +97,7 @@ impl Dealers {
                 request_id,
                 order_id,
                 prices: prices.clone(),
-                result: Ok(QuoteState::Waiting),
+                result: Ok(QuoteState::Sent),
             }),
         };
         if delay_us > 0 {
@@ -149,14 +150,13 @@ impl Drop for PendingAnswer<'_> {
 #[cfg(test)]
 mod tests {
     use vireo_crypto::Digest;
-    use vireo_gateway::api::DeclineReason;
 
     use super::*;
 
     #[test]
-    fn record_the_decline_of_a_quote_that_has_waited_for_notes() {
+    fn record_the_shortfall_of_an_awarded_quote() {
         let (member, order_alias) = ("dealer".parse::<MemberId>().unwrap(), "00".repeat(9).parse().unwrap());
-        let (request_id, state) = (Digest::default(), QuoteState::Declined(DeclineReason::Reserved));
+        let (request_id, state) = (Digest::default(), QuoteState::Shortfall);
         let event = EventKind::Quote { request_id, order_alias, state, cover_prices: Vec::new() };
 
         let record = create_event_record(member.clone(), event);

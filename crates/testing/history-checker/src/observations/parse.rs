@@ -236,7 +236,10 @@ fn reduce_record(context: Context, time_us: u64, record: HistoryRecord) -> Resul
                 sent_us: matches!(state, Some(QuoteState::Sent | QuoteState::Waiting)).then_some(time_us),
                 late_call_us: (state == Some(QuoteState::Late)).then_some(sent_us),
                 end_state: state.filter(|state| {
-                    matches!(state, QuoteState::Lost | QuoteState::Late | QuoteState::Declined(_))
+                    matches!(
+                        state,
+                        QuoteState::Lost | QuoteState::Shortfall | QuoteState::Late | QuoteState::Declined(_)
+                    )
                 }),
                 ..ObservedQuote::new(&find_account(&member)?, &request_id)
             };

@@ -29,11 +29,11 @@ fn check_better_quote(bond_amount: u64, state: QuoteState) -> Verdict {
 }
 
 #[test]
-fn catch_a_decline_for_holdings_that_the_ledger_shows() {
-    for reason in [DeclineReason::Insufficient, DeclineReason::Reserved] {
-        let state = QuoteState::Declined(reason);
-        assert_eq!(check_better_quote(QUANTITY, state), Verdict::Violated, "{reason:?}");
-        assert_eq!(check_better_quote(QUANTITY - 1, state), Verdict::Holds, "{reason:?}");
+fn catch_a_decline_or_a_shortfall_for_holdings_that_the_ledger_shows() {
+    let declines = [DeclineReason::Insufficient, DeclineReason::Reserved].map(QuoteState::Declined);
+    for state in declines.into_iter().chain([QuoteState::Shortfall]) {
+        assert_eq!(check_better_quote(QUANTITY, state), Verdict::Violated, "{state:?}");
+        assert_eq!(check_better_quote(QUANTITY - 1, state), Verdict::Holds, "{state:?}");
     }
 }
 

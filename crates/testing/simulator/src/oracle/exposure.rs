@@ -142,10 +142,7 @@ impl Oracle {
     }
 
     pub fn record_quote_state(&mut self, request_id: Digest, dealer: &str, state: QuoteState) {
-        if !matches!(
-            state,
-            QuoteState::Waiting | QuoteState::Sent | QuoteState::Matched | QuoteState::Declined(_)
-        ) {
+        if !matches!(state, QuoteState::Sent | QuoteState::Matched | QuoteState::Declined(_)) {
             self.recorder.increment_counter(Counter::EndedQuotes);
             *self.record_request(request_id, dealer) = Some(state);
         }
