@@ -10,6 +10,8 @@ use crate::{
 };
 
 const MAX_ORDER_COUNT: usize = 16;
+/// A dealer declines a client's further quantities that are close to its holding, so as not to reveal that.
+const QUANTITY_COUNT: usize = 4;
 
 impl Workload {
     /// Each holder gets one or two notes, which together cover one to eight orders.
@@ -22,6 +24,7 @@ impl Workload {
             let operation_id = format!("deposit-scarce-{member}");
             self.opening_deposits.push(Operation::Deposit { operation_id, member, notes });
         }
+        let quantities = [(); QUANTITY_COUNT].map(|()| rng.random_range(MIN_QUANTITY..2 * MIN_QUANTITY));
         let duration_ms = *[1, 200, 2_000].choose(rng).expect("it is not empty");
         let start_ms = rng.random_range(0..FAULT_PERIOD_MS - duration_ms);
         for index in 0..rng.random_range(MAX_ORDER_COUNT / 2..=MAX_ORDER_COUNT) {
@@ -30,6 +33,7 @@ impl Workload {
             let (mut planned, order_id) =
                 (create_scarce_order(rng, client, side), format!("order-scarce-{index}"));
             (planned.order.order_id, planned.order.reference) = (order_id.clone(), order_id.clone());
+            planned.order.lines[0].quantity = *quantities.choose(rng).expect("it is not empty");
             planned.time_ms = start_ms + rng.random_range(0..duration_ms);
             self.orders.insert(order_id, planned);
         }
