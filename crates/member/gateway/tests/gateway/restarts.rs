@@ -2,7 +2,7 @@
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_market::messages::{OrderRefusal, ToMember, get_coordinator_index};
+use vireo_market::messages::{ToMember, get_coordinator_index};
 use vireo_protocol::{
     Event, Mode, Refusal,
     wire::{Channel, Envelope},
@@ -177,29 +177,28 @@ fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
 }
 
 #[test]
-fn repeat_an_auction_only_eight_times_if_one_member_keeps_reporting_a_dealers_outage() {
+fn repeat_no_auction_on_one_members_report_of_a_dealers_recent_outage() {
     let mut fixture = create_dealer_outage();
     submit_limit_order(&mut fixture, "b");
     fixture.wait_for_failure("b");
-    let list_request_ids = |fixture: &Fixture| {
-        Vec::from_iter(fixture.events.iter().filter_map(|event| match &event.kind {
-            EventKind::Request(request) if request.reference == "c" => Some(request.request_id),
-            _ => None,
-        }))
-    };
+    let liars = [0, 1].map(|venue| get_decision_node(venue, 6));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        if let (true, Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(mut dealers) })) =
+            (liars.contains(sender), envelope.decode())
+        {
+            dealers.iter_mut().for_each(|silent| silent.duration_ms = 0);
+            let message = ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers) };
+            *envelope = Envelope::new(envelope.peer, &message);
+        }
+        true
+    });
 
     submit_limit_order(&mut fixture, "c");
-    for _ in 0..300 {
-        fixture.run_for(100);
-        let Some(order_digest) = list_request_ids(&fixture).pop() else { continue };
-        let report = ToMember::Refused { order_digest, refusal: OrderRefusal::DealerDisconnected };
-        for venue in [0, 1] {
-            let envelope = Envelope::new(get_gateway(CLIENT), &report);
-            fixture.simulation.send_message(get_decision_node(venue, 6), envelope);
-        }
-    }
 
-    assert_eq!((fixture.wait_for_failure("c"), list_request_ids(&fixture).len()), (Failure::QuoteTimeout, 9));
+    assert_eq!(fixture.wait_for_failure("c"), Failure::QuoteTimeout);
+    let is_request =
+        |event: &&MemberEvent| matches!(&event.kind, EventKind::Request(request) if request.reference == "c");
+    assert_eq!(fixture.events.iter().filter(is_request).count(), 1);
 }
 
 fn list_decision_nodes(fixture: &Fixture) -> Vec<PublicKey> {

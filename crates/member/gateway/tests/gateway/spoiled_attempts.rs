@@ -9,14 +9,13 @@ mod withheld_batches;
 
 use std::{cell::RefCell, rc::Rc};
 
-use vireo_gateway::api::{Call, EventKind, Failure, NewOrder};
+use vireo_gateway::api::{Failure, NewOrder};
 use vireo_market::MarketChange;
 use vireo_protocol::{
     Mode,
     rpc::{LedgerRequest, LedgerResponse, SubmitStatus},
     wire::Envelope,
 };
-use vireo_prover::testing::BOND_ID;
 
 use crate::{
     changes::change_market,
@@ -154,27 +153,13 @@ fn trade_within_the_default_lifetime_if_every_attempt_is_delayed_almost_to_its_e
     assert_eq!(fixture.count_refusals(), 2);
 }
 
-/// Returns a fixture whose best dealer has been refused once for order `a`, and answers the second attempt while it
-/// splits the only note that covers it. The split's submissions are withheld, and returned too.
-fn repeat_quote_during_split() -> (Fixture, Rc<RefCell<Vec<Envelope>>>) {
+const BURST_ORDER_IDS: [&str; 4] = ["a", "b", "c", "d"];
+
+/// Returns a fixture whose best dealer splits its only note for the awards of [`BURST_ORDER_IDS`]. The split's submissions
+/// are withheld, and returned too.
+fn start_awards_during_split() -> (Fixture, Rc<RefCell<Vec<Envelope>>>) {
     let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 7]);
-    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 2]);
-    spoil_quotes(&mut fixture, 1);
-    fixture.submit_order(&create_order("a", 5 * MILLION, Mode::Proven)).unwrap();
-    fixture.run_until(|fixture| fixture.count_refusals() == 1);
-
-    let (member, price) = (parse_member(DEALERS[1]), fixture.prices.remove(DEALERS[1]).unwrap());
-    let find_request_id = |fixture: &Fixture| {
-        fixture.events.iter().find_map(|event| match &event.kind {
-            EventKind::Request(request) if event.member == member => Some(request.request_id),
-            _ => None,
-        })
-    };
-    fixture.events.clear();
-    fixture.run_until(|fixture| find_request_id(fixture).is_some());
-    let request_id = find_request_id(&fixture).unwrap();
-
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 7]);
     let (gateway, submissions) = (get_gateway(DEALERS[1]), Rc::new(RefCell::new(Vec::new())));
     let withheld_submissions = submissions.clone();
     fixture.simulation.set_message_filter(move |sender, envelope| {
@@ -182,17 +167,17 @@ fn repeat_quote_during_split() -> (Fixture, Rc<RefCell<Vec<Envelope>>>) {
         withheld_submissions.borrow_mut().extend(is_withheld.then(|| envelope.clone()));
         !is_withheld
     });
-    fixture.prices.insert(DEALERS[1], price);
-    for order_id in ["unfilled-0", "unfilled-1", "unfilled-2"] {
-        let mut order = create_order(order_id, MILLION, Mode::Proven);
-        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("90").unwrap());
-        fixture.start_order(&order);
+    for order_id in BURST_ORDER_IDS {
+        fixture.start_order(&create_order(order_id, MILLION, Mode::Proven));
     }
     fixture.run_until(|_| !submissions.borrow().is_empty());
-
-    let prices = vec![fixture.get_bond().parse_price(price).unwrap()];
-    fixture.send_call(DEALERS[1], Call::Quote { member, request_id, prices, lifetime_ms: None }).unwrap();
     (fixture, submissions)
+}
+
+#[track_caller]
+fn check_best_dealer_fills_burst(fixture: &mut Fixture) {
+    BURST_ORDER_IDS.into_iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
+    assert_eq!(fixture.count_refusals(), 0);
 }
 
 fn deliver_submissions(fixture: &mut Fixture, submissions: Vec<Envelope>) {
@@ -219,8 +204,8 @@ fn delay_stored_submissions(fixture: &mut Fixture, submissions: &RefCell<Vec<Env
 }
 
 #[test]
-fn keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote() {
-    let (mut fixture, submissions) = repeat_quote_during_split();
+fn keep_the_best_dealer_if_a_halt_delays_the_split_for_its_awards() {
+    let (mut fixture, submissions) = start_awards_during_split();
 
     fixture.committee.set_halted(true);
     fixture.run_for(600);
@@ -228,28 +213,27 @@ fn keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote(
     fixture.run_for(50);
     fixture.committee.set_halted(false);
 
-    fixture.wait_for_settlement("a", DEALERS[1]);
-    assert_eq!(fixture.count_refusals(), 1);
+    check_best_dealer_fills_burst(&mut fixture);
 }
 
 #[test]
-fn keep_the_best_dealer_if_a_slow_split_creates_the_notes_for_its_repeated_quote() {
-    let (mut fixture, submissions) = repeat_quote_during_split();
+fn keep_the_best_quote_of_a_new_dealer_whose_split_takes_seconds() {
+    for delay_ms in [650, 3_000, 6_000] {
+        let (mut fixture, submissions) = start_awards_during_split();
 
-    delay_stored_submissions(&mut fixture, &submissions, 650);
+        delay_stored_submissions(&mut fixture, &submissions, delay_ms);
 
-    fixture.wait_for_settlement("a", DEALERS[1]);
-    assert_eq!(fixture.count_refusals(), 1);
+        check_best_dealer_fills_burst(&mut fixture);
+    }
 }
 
 #[test]
-fn send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost() {
-    let (mut fixture, _) = repeat_quote_during_split();
+fn fund_the_awards_whose_split_is_lost() {
+    let (mut fixture, _) = start_awards_during_split();
 
-    fixture.run_for(fixture.network.market.quote_timeout_ms + 300);
+    deliver_submissions(&mut fixture, Vec::new());
 
-    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (1, 1));
-    fixture.wait_for_settlement("a", DEALERS[1]);
+    check_best_dealer_fills_burst(&mut fixture);
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
-use vireo_market::messages::ToVenue;
 use vireo_protocol::{Mode, Side, wire::Channel};
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
@@ -256,12 +255,13 @@ fn keep_the_best_quote_of_a_late_gateway_if_a_rival_first_wins_with_a_short_live
 }
 
 #[test]
-fn sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes() {
+fn sign_no_worse_winner_of_a_repeated_auction_whose_coordinator_omits_a_late_dealer() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
     let liars = [0, 1].map(|index| get_decision_node(0, index));
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
-    fixture.simulation.set_message_filter(move |_, envelope| {
-        !(liars.contains(&envelope.peer) && matches!(envelope.decode(), Ok(ToVenue::Repeating { .. })))
+    // The liars never ask the best dealer.
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        !(liars.contains(sender) && envelope.peer == get_gateway(DEALERS[1]))
     });
 
     repeat_auction_with_late_gateway(&mut fixture, ["101", "99.5"]);
