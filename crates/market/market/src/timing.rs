@@ -81,6 +81,19 @@ pub const MATCH_GRACE_MS: u64 = 1_500;
 pub const MIN_REVOCATION_MS: u64 = 500;
 /// Bounds the random delay after which an order continues that has yielded its notes to an award.
 pub const MAX_YIELD_DELAY_MS: u64 = 1_000;
+/// How often an order checks whether the gateway knows the current date, or holds its lease again.
+pub const POSTPONEMENT_MS: u64 = 100;
+/// How long beyond T the lease of an order with a `lifetime_ms` lasts. It is both the time in which a gateway must
+/// restart to continue the order, and the delay before its failure is final.
+pub const MAX_LEASE_MARGIN_MS: u64 = 14_000;
+/// The same for an order with the default lifetime, which need not outlast an outage.
+pub const DEFAULT_LEASE_MARGIN_MS: u64 = 9_000;
+/// How far an earlier run's estimate of ledger time can be ahead of the header at which a gateway has caught up.
+pub const RESTART_MARGIN_MS: u64 = 3_000;
+/// The ledger time between two scans for leases to renew.
+pub const LEASE_RENEWAL_INTERVAL_MS: u64 = 1_000;
+/// A younger lease is not renewed, so an order that trades within this time costs no further write.
+pub const MIN_LEASE_AGE_MS: u64 = 2_000;
 /// The failed matches of one counterparty within this time of the first one are one burst.
 pub const BURST_MS: u64 = 2_000;
 
@@ -91,6 +104,10 @@ const _: () = assert!(WAIVER_MARGIN_MS + AWARD_TIMEOUT_MS < OUTCOME_TIMEOUT_MS);
 const _: () =
     assert!(WAIT_REVIEW_INTERVAL_MS < WAIVER_MARGIN_MS && WAIT_REVIEW_INTERVAL_MS < SILENCE_LIFETIME_MS);
 const _: () = assert!(WAIT_BUDGET_MS < WAIT_BUDGET_REFILL_MS && PROBE_INTERVAL_MS < REPORT_LIFETIME_MS);
+const _: () =
+    assert!(ATTEMPT_MARGIN_MS <= DEFAULT_LEASE_MARGIN_MS && DEFAULT_LEASE_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
+const _: () =
+    assert!(MIN_LEASE_AGE_MS + LEASE_RENEWAL_INTERVAL_MS + RESTART_MARGIN_MS < DEFAULT_LEASE_MARGIN_MS);
 const _: () = assert!(AWARD_TIMEOUT_MS < MATCH_GRACE_MS && MATCH_GRACE_MS < UNCERTIFIED_HOLD_MS);
 
 /// Returns the longest time for `failed_count` failed attempts and then a trade with a correct dealer.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::Market;
+use vireo_market::{Market, Order, timing::ATTEMPT_MARGIN_MS};
 use vireo_protocol::{Configuration, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
 use vireo_runtime::{Effects, FileError, Priority};
@@ -18,7 +18,6 @@ use crate::{
     failures::FailureLog,
     finished::FinishedIndex,
     ledger_clients::LedgerClients,
-    orders::{AttemptId, RevocationId, SignedAttempt},
     payments::PaymentIndex,
     quote_records::{DealerCompletion, QuoteKey},
     replicas::Replicas,
@@ -30,8 +29,6 @@ use crate::{
 
 /// A message to an API client is cut after the item that takes it past this size.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 2 << 20;
-/// How long after the quote timeout the ledger honours an attempt at an order.
-pub(crate) const ORDER_EXPIRY_MARGIN_MS: u64 = 6_000;
 
 /// One call of one API client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +39,15 @@ pub(crate) struct Caller {
 
 /// The reply to a call, or `None` if the component replies later.
 pub(crate) type CallResult = Result<Option<Reply>, ApiError>;
+
+/// An order's nullifier, and the number of one of its attempts.
+pub(crate) type AttemptId = (Nullifier, u16);
+
+pub(crate) struct SignedAttempt {
+    pub id: AttemptId,
+    pub order: Order,
+    pub digest: Digest,
+}
 
 /// Something that must wait until the changes logged before it are synced.
 pub(crate) enum SyncAction {
@@ -70,7 +76,7 @@ pub(crate) enum Completed {
         account: AccountIndex,
         result: Result<VenuesFile, FileError>,
     },
-    RevocationProved(RevocationId, Result<Payment, PaymentError>),
+    RevocationProved(Nullifier, Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
     ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),
@@ -119,7 +125,7 @@ impl Context {
     }
 
     pub fn get_attempt_lifetime_ms(&self) -> u64 {
-        self.market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS
+        self.market.quote_timeout_ms + ATTEMPT_MARGIN_MS
     }
 
     pub fn is_suspended(&self, account: AccountIndex) -> bool {

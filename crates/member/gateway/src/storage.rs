@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
 use vireo_runtime::{EntryGeneration, Log, check_segments};
-use vireo_wallet::{Funds, Wallet};
+use vireo_wallet::{Funds, GroupId, Wallet};
 
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
     distributions::Entitlements,
     failures::{FailureLog, TagAliases, create_failed_order},
     finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
-    orders::{AttemptInputs, Lifetime, Orders},
+    orders::{Lifetime, Orders},
     payments::PaymentIndex,
     quote_records::{LegacyAnswerLog, LegacyAnswerRecord, QuoteRecord},
     replicas::{FinalFailure, ReplicaProgress},
@@ -41,6 +41,9 @@ const LOG_VERSION: u32 = 6;
 const VERSION_5: u32 = 5;
 /// A checkpoint of this version ends before [`CheckpointHistory::legacy_answers`].
 const VERSION_4: u32 = 4;
+
+/// An order's nullifier, and the notes of its attempts. An empty list means that no attempt is live.
+pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredOrder {
@@ -88,10 +91,8 @@ pub(crate) enum LogRecord {
     NoticesUnsynced(Vec<UnsyncedTrade>),
     /// It is repeated in each generation, if there are any.
     TagsAliased(Arc<TagAliases>),
-    /// These failed orders of dealers have live attempts, and have released their notes without a revocation. It is
-    /// repeated in each generation, if there are any.
+    /// Only version 5 has it and the next. Both are ignored.
     InputsReleased(Vec<Nullifier>),
-    /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
     FailedOrderCancelled(Nullifier),
     /// The settlement nodes' clocks have stepped, and the wall deadlines of the open orders with them.
     ClockStepped {
@@ -168,10 +169,6 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealer
         }
         if !context.failures.tag_aliases.is_empty() {
             context.log.append_urgent_change(LogRecord::TagsAliased(context.failures.tag_aliases.clone()));
-        }
-        let exempt_orders = orders.list_exempt_orders();
-        if !exempt_orders.is_empty() {
-            context.log.append_urgent_change(LogRecord::InputsReleased(exempt_orders));
         }
     }
 }
@@ -320,8 +317,7 @@ pub(crate) fn recover_state(
             LogRecord::LegacyAnswer(_) => {}
             LogRecord::Quote(record) => dealers.restore_record(context, record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
-            LogRecord::InputsReleased(nullifiers) => orders.restore_exemptions(nullifiers),
-            LogRecord::FailedOrderCancelled(nullifier) => orders.remove_exemption(&nullifier),
+            LogRecord::InputsReleased(_) | LogRecord::FailedOrderCancelled(_) => {}
             LogRecord::FailureReplicated(failure) => {
                 orders.apply_final_failure(context, failure);
                 context.failures.confirm_failure();

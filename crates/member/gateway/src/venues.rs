@@ -1,11 +1,10 @@
-//! Chooses venues from what this gateway has observed of them, and sends them its orders and responses.
+//! Chooses venues from what this gateway has observed of them, and sends them its orders.
 
 use std::collections::{BTreeSet, HashMap};
 
-use vireo_crypto::{Digest, PublicKey, hash};
-use vireo_market::{Response, messages::ToVenue};
+use vireo_crypto::{PublicKey, hash};
 use vireo_protocol::{Configuration, VenueId, wire::Outbox};
-use vireo_rounds::{LatencyEstimator, RoundQueues, VenueLink};
+use vireo_rounds::{LatencyEstimator, VenueLink};
 
 use crate::rotation::VenueRotation;
 
@@ -17,7 +16,7 @@ const MAX_QUEUEING_DELAY_MS: u64 = 200;
 pub(crate) const OVERLOAD_WINDOW_MS: u64 = 30_000;
 
 /// One member of one decision committee.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DecisionNode {
     pub venue: VenueId,
     pub index: usize,
@@ -65,10 +64,6 @@ pub(crate) struct Venues {
     active_venues: Vec<VenueId>,
     /// Selects among `active_venues`.
     rotation: VenueRotation,
-    /// The hosted dealers' responses, with their order digests.
-    responses: RoundQueues<(Digest, Response)>,
-    /// The content of [`ToVenue::Withheld`].
-    withheld_timeouts: RoundQueues<(Digest, Response)>,
     /// From a match to its trade on the ledger.
     pub ledger_latency: LatencyEstimator,
     /// The median of the venues' lowest round trips. Neither load nor a minority of venues can raise it.
@@ -85,8 +80,6 @@ impl Venues {
             venues: Vec::new(),
             active_venues: Vec::new(),
             rotation: VenueRotation::new(first_index),
-            responses: RoundQueues::default(),
-            withheld_timeouts: RoundQueues::default(),
             ledger_latency: LatencyEstimator::default(),
             round_trip_ms: 0,
             acknowledgement_latency: LatencyEstimator::default(),
@@ -225,6 +218,10 @@ impl Venues {
         &mut self.venues[usize::from(venue)].health
     }
 
+    pub fn read_link(&self, venue: VenueId) -> &VenueLink {
+        &self.venues[usize::from(venue)].link
+    }
+
     pub fn get_link(&mut self, venue: VenueId) -> &mut VenueLink {
         &mut self.venues[usize::from(venue)].link
     }
@@ -234,19 +231,6 @@ impl Venues {
         self.venues[usize::from(venue)].link.has_credit()
     }
 
-    pub fn queue_response(&mut self, node: PublicKey, order_digest: Digest, response: Response) {
-        self.responses.push(node, (order_digest, response));
-    }
-
-    pub fn queue_withheld_timeout(&mut self, node: PublicKey, order_digest: Digest, timeout: Response) {
-        self.withheld_timeouts.push(node, (order_digest, timeout));
-    }
-
-    /// Makes the queued responses leave with the current burst of inputs.
-    pub fn flush_responses(&mut self) {
-        self.responses.end_rounds();
-    }
-
     pub fn send_rounds(
         &mut self,
         now_ms: u64,
@@ -254,16 +238,12 @@ impl Venues {
         quote_timeout_ms: u64,
         outbox: &mut Outbox,
     ) {
-        self.responses.send_due_rounds(now_ms, outbox, ToVenue::Responses);
-        self.withheld_timeouts.send_due_rounds(now_ms, outbox, ToVenue::Withheld);
         for (state, venue) in self.venues.iter_mut().zip(&configuration.venues) {
             state.link.advance(now_ms, &venue.decision_nodes, quote_timeout_ms, outbox);
         }
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        let deadlines_ms = self.venues.iter().filter_map(|venue| venue.link.get_next_deadline_ms());
-        let queues = [&self.responses, &self.withheld_timeouts];
-        deadlines_ms.chain(queues.into_iter().filter_map(RoundQueues::get_next_deadline_ms)).min()
+        self.venues.iter().filter_map(|venue| venue.link.get_next_deadline_ms()).min()
     }
 }

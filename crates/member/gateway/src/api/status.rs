@@ -154,6 +154,32 @@ pub enum OrderState {
     Traded(TradeStatus),
 }
 
+/// The steps of an open order, in their sequence.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderPhase {
+    /// It waits for the network, which is overloaded or out of reach.
+    Queued,
+    /// It waits for notes that other orders, quotes or payments hold.
+    Reserving,
+    /// An attempt is at a venue.
+    Auctioning,
+    /// A venue has reported a match, which is not on the ledger.
+    Matched,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct OrderStatus {
     pub order_id: String,
@@ -166,6 +192,12 @@ pub struct OrderStatus {
     /// The [`FailedOrder::tag`], in the event of a final failure.
     #[serde(skip)]
     pub failure_tag: Option<u64>,
+    /// Whether the failure is provisional and an attempt can still trade, which the gateway is cancelling.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cancelling: bool,
+    /// How far the order has come since the gateway's start, while its failure is a provisional [`Failure::Expired`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_phase: Option<OrderPhase>,
 }
 
 /// An order whose failure is final.
@@ -190,7 +222,15 @@ impl From<FailedOrder> for OrderStatus {
 impl OrderStatus {
     /// Returns a status without a deadline.
     pub fn new(order_id: String, nullifier: Nullifier, state: OrderState) -> Self {
-        Self { order_id, nullifier, state, deadline_ledger_ms: None, failure_tag: None }
+        Self {
+            order_id,
+            nullifier,
+            state,
+            deadline_ledger_ms: None,
+            failure_tag: None,
+            is_cancelling: false,
+            last_phase: None,
+        }
     }
 
     pub fn is_final(&self) -> bool {

@@ -6,7 +6,7 @@ use rand::rngs::ChaCha12Rng;
 use vireo_crypto::{Digest, PublicKey, verify_each};
 use vireo_market::{
     Request, UnsignedResponse, VerificationError, Verifier, check_request,
-    timing::{AWARD_WINDOW_MS, MAX_ORDER_LIFETIME_MS, NO_MATCH_DELAY_PERCENT},
+    timing::{ATTEMPT_MARGIN_MS, AWARD_WINDOW_MS, MAX_ORDER_LIFETIME_MS, NO_MATCH_DELAY_PERCENT},
 };
 use vireo_protocol::{VenueId, compute_order_digests};
 use vireo_runtime::Budget;
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, RequestedLine},
-    context::{Completed, Context, ORDER_EXPIRY_MARGIN_MS},
+    context::{Completed, Context},
     quote_records::{DealerCompletion, InboundQuoteRequest, QuoteKey, RequestId},
 };
 
@@ -52,7 +52,7 @@ fn is_request_live(context: &Context, request: &Request) -> bool {
 
 /// Returns the ledger time at which a correct client has signed `request`.
 fn compute_signing_time_ms(context: &Context, request: &Request) -> u64 {
-    let reduction_ms = ORDER_EXPIRY_MARGIN_MS.min(request.terms.expiry_reduction_ms.into());
+    let reduction_ms = ATTEMPT_MARGIN_MS.min(request.terms.expiry_reduction_ms.into());
     let full_expiry_ms = request.authorization.body.expiry_ms.saturating_add(reduction_ms);
     full_expiry_ms.saturating_sub(context.get_attempt_lifetime_ms())
 }

@@ -22,7 +22,6 @@ use crate::{
 
 impl GatewayCore {
     pub(super) fn queue_ledger_updates(&mut self, updates: Vec<LedgerUpdate>) {
-        self.orders.penalize_unfunded_dealers(&mut self.context);
         for update in updates {
             match update {
                 LedgerUpdate::Configuration(_) => self.apply_configuration(),
@@ -89,7 +88,7 @@ impl GatewayCore {
                 LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
                 LedgerUpdate::Submission { digest, outcome } => {
-                    self.orders.handle_submission(self.context.now_ms, &digest, &outcome);
+                    self.orders.handle_submission(&mut self.context, &digest, &outcome);
                     self.watcher.handle_submission(&mut self.context, &digest, outcome);
                 }
                 LedgerUpdate::Read { request_id, result } => {
@@ -170,13 +169,7 @@ impl GatewayCore {
                 }
             }
             Event::InstructionRefused { reference, attempt, refusal } if reference.client == own_key => {
-                orders.handle_ledger_refusal(
-                    context,
-                    &reference,
-                    attempt,
-                    refusal,
-                    receipt.get_header().height,
-                );
+                orders.handle_ledger_refusal(context, &reference, attempt, refusal);
             }
             Event::InstructionRefused { reference, attempt, refusal } => {
                 dealers.handle_ledger_refusal(context, &reference, attempt, refusal, account);

@@ -221,17 +221,19 @@ impl GatewayCore {
             return Ok(());
         };
         match envelope.decode()? {
-            ToMember::Acknowledgement { round, credit } => {
-                context.venues.handle_acknowledgement(context.now_ms, sender, round, credit)
+            ToMember::Acknowledgement { round, credit, silent_dealers } => {
+                context.venues.handle_acknowledgement(context.now_ms, sender, round, credit);
+                if let Some(silences) = silent_dealers {
+                    orders.handle_silences(context, sender, silences);
+                }
             }
             ToMember::Refused { order_digest, refusal } => {
                 orders.handle_refusal(context, sender, &order_digest, &refusal)
             }
-            ToMember::Unmatched(results) => {
-                for (order_digest, no_match_reason) in results {
-                    orders.handle_no_match(context, sender, &order_digest, no_match_reason);
-                }
-            }
+            ToMember::Unmatched(results) => orders.handle_no_trade(context, sender, results),
+            ToMember::Overdue(reports) => orders.handle_overdue(context, sender, reports),
+            ToMember::Shortfalls(shortfalls) => orders.handle_shortfalls(context, sender, shortfalls),
+            ToMember::Equivocation(proof) => orders.handle_equivocation(context, sender, &proof),
             ToMember::Requests(requests) => {
                 dealers.handle_requests(context, envelope.peer, sender.venue, requests)
             }
@@ -324,7 +326,7 @@ impl GatewayCore {
             for allocation in allocations {
                 match allocation {
                     Allocation::Granted { holder, inputs } => match holder {
-                        Holder::Order(nullifier) => orders.handle_grant(context, nullifier, &inputs),
+                        Holder::Order(nullifier) => orders.handle_grant(context, nullifier, inputs),
                         Holder::Quote(id) => dealers.handle_allocation(context, id, inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
                     },

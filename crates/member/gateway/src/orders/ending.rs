@@ -1,14 +1,12 @@
 //! Ends orders without a trade: provisionally at first, and finally once no disk can trade them.
 
+use vireo_market::timing::RESTART_MARGIN_MS;
 use vireo_protocol::Nullifier;
 
-use super::{
-    Orders, Phase,
-    lifetime::{RESTART_MARGIN_MS, get_max_lease_duration_ms},
-};
+use super::{Orders, lifetime::get_max_lease_duration_ms, order_state::Phase};
 use crate::{
     accounts::AccountIndex,
-    api::{EventKind, FailedOrder, Failure, OrderState},
+    api::{EventKind, FailedOrder, Failure},
     context::{Context, SyncAction},
     failures::create_failed_order,
     finished::{Finished, Outcome},
@@ -20,33 +18,34 @@ use crate::{
 impl Orders {
     /// Stops an open order's attempts and reports a provisional failure, unless it has failed already.
     ///
-    /// A cancellation also revokes an unanswered attempt of an order that has failed.
+    /// A cancellation also revokes the live attempts of an order that has failed.
     pub fn fail_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        let Some(order) = self.orders.get_mut(&nullifier).filter(|order| order.stored.failure.is_none())
-        else {
-            if failure == Failure::Cancelled && self.is_order_open(&nullifier) {
-                context.log.append_change(LogRecord::FailedOrderCancelled(nullifier));
-                self.remove_exemption(&nullifier);
-                self.schedule_revocation(context, nullifier, failure);
-            }
-            return;
-        };
+        let Some(order) = self.orders.get(&nullifier) else { return };
+        let is_new = order.stored.failure.is_none();
+        let is_revoked = failure == Failure::Cancelled || (is_new && failure == Failure::Expired);
+        if is_new {
+            context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
+        }
+        self.update_order(context, nullifier, |progress, inputs| {
+            progress.stop(inputs.conditions.now_ms, is_revoked, inputs.get_link_status)
+        });
         // Until the gateway has caught up, a restored order may have a trade that an earlier process has reported.
-        if context.complete.is_some() {
-            order.report_state(context, nullifier, OrderState::Failed { failure, is_final: false });
+        if is_new && context.complete.is_none() {
+            self.record_undated_failure(nullifier, failure);
+        } else if is_new {
+            self.record_failure(nullifier, failure);
+            self.orders[&nullifier].report_status(context, nullifier);
+            self.date_failure(context, nullifier);
         }
-        context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
-        let has_unanswered_attempt = self.retain_unanswered_inputs(context, nullifier);
-        let is_revoked = matches!(failure, Failure::Cancelled | Failure::Expired)
-            && self.schedule_revocation(context, nullifier, failure);
-        if !is_revoked && !has_unanswered_attempt {
-            self.release_inputs(context, nullifier);
+    }
+
+    /// Ends an order that has too little time for another attempt. A failure would cancel one that is still live.
+    pub(super) fn await_last_attempt(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let expiry_ms = self.orders[&nullifier].progress.find_live_expiry_ms().unwrap_or(0);
+        match expiry_ms.saturating_sub(context.estimate_ledger_time_ms()) {
+            0 => self.fail_order(context, nullifier, Failure::Expired),
+            remaining_ms => self.postpone_order(context, nullifier, remaining_ms),
         }
-        if context.complete.is_none() {
-            return self.record_undated_failure(nullifier, failure);
-        }
-        self.record_failure(nullifier, failure);
-        self.date_failure(context, nullifier);
     }
 
     fn record_undated_failure(&mut self, nullifier: Nullifier, failure: Failure) {
@@ -70,17 +69,17 @@ impl Orders {
 
     /// Applies a [`LogRecord::OrderFailed`].
     pub fn record_failure(&mut self, nullifier: Nullifier, failure: Failure) {
-        self.replace_phase(nullifier, Phase::Failed);
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
-        (order.stored.failure, order.state) =
-            (Some(failure), OrderState::Failed { failure, is_final: false });
+        if matches!(order.progress.phase, Phase::Restored) {
+            order.progress.phase = Phase::Failed;
+        }
+        order.stored.failure = Some(failure);
         self.has_undated_failures |= order.stored.lifetime.is_undated();
         self.failed_orders.insert((order.stored.lifetime.lease_end_ms, nullifier));
     }
 
     /// Applies a [`LogRecord::Restored`]. An earlier attempt can still trade, and the backup may lack a cancellation.
     pub fn refuse_open_orders(&mut self) {
-        self.restored_inputs.exempt_orders.clear();
         for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
             self.record_undated_failure(nullifier, Failure::Refused);
         }
@@ -127,10 +126,14 @@ impl Orders {
 
     /// Starts to replicate the failure of an order that no disk can trade any more.
     pub(super) fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        if matches!(self.orders[&nullifier].phase, Phase::Replicating) {
+        if self.orders.get(&nullifier).is_none_or(|order| matches!(order.progress.phase, Phase::Replicating))
+        {
             return;
         }
-        self.set_phase(context, nullifier, Phase::Replicating);
+        self.update_order(context, nullifier, |progress, _| {
+            progress.phase = Phase::Replicating;
+            progress.release_notes()
+        });
         let stored = &mut self.orders.get_mut(&nullifier).expect("the order is open").stored;
         stored.failure = Some(failure);
         self.failed_orders.remove(&(stored.lifetime.lease_end_ms, nullifier));

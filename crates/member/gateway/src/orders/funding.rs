@@ -1,24 +1,34 @@
 //! What an order is funded with. It depends on no quote, so a dealer can neither raise it nor show through it.
 
-use vireo_market::{MAX_AMOUNT, Market};
-use vireo_protocol::{Party, list_input_assets};
+use vireo_market::{InstrumentId, MAX_AMOUNT, Market, convert_rate_to_price, find_pair_id};
+use vireo_protocol::{AssetId, Party, Side, list_input_assets};
 use vireo_prover::Funding;
 use vireo_wallet::Need;
 
 use crate::api::NewOrder;
 
+/// Returns the lowest encoded price within the collar of a listed or a terms instrument.
+fn find_collar_floor(market: &Market, id: &InstrumentId) -> Option<u64> {
+    match find_pair_id(id) {
+        Some(pair_id) => convert_rate_to_price(market.compute_collar_limit(&pair_id, Side::Buy).ok()?),
+        None => market.compute_collar_limit(id, Side::Sell).ok(),
+    }
+}
+
 /// Returns what a valid `order` needs in order to trade at `prices`.
 ///
-/// A buy's cash is no minimum: a client that holds less signs all that it holds, and trades if that covers the best quote.
+/// A client with less cash signs all that it holds, and trades if that covers the best quote. With less than the cash at
+/// the collar's lower bound it gets no auction, unless its own limit is below that bound.
 pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -> Vec<Need> {
     let mut needs: Vec<Need> = Vec::new();
     for (line, &price) in order.lines.iter().zip(prices) {
         let instrument = market.get_instrument(&line.instrument).expect("the order is valid");
         let assets = market.get_line_assets(&line.instrument, line.side).expect("the order is valid");
-        let cash =
-            instrument.compute_cash(line.quantity, price, market.settlement_date).unwrap_or(MAX_AMOUNT);
+        let compute_cash = |price| instrument.compute_cash(line.quantity, price, market.settlement_date).ok();
+        let min_price = find_collar_floor(market, &line.instrument).filter(|min_price| *min_price <= price);
+        let cash = (min_price.and_then(compute_cash).unwrap_or(0), compute_cash(price).unwrap_or(MAX_AMOUNT));
         let (asset, (minimum, amount)) =
-            assets.select_leg(Party::Client, (line.quantity, line.quantity), (0, cash));
+            assets.select_leg(Party::Client, (line.quantity, line.quantity), cash);
         match needs.iter_mut().find(|need| need.asset == asset) {
             Some(need) => {
                 need.minimum = need.minimum.saturating_add(minimum);
@@ -28,6 +38,12 @@ pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -
         }
     }
     needs
+}
+
+/// Returns the assets that a dealer delivers in a valid `order`.
+pub(super) fn list_dealer_assets(market: &Market, order: &NewOrder) -> Vec<AssetId> {
+    let lines = order.lines.iter().filter_map(|line| market.get_line_assets(&line.instrument, line.side));
+    lines.map(|assets| assets.select_leg(Party::Dealer, (), ()).0).collect()
 }
 
 /// Returns whether `funding` pays for a valid `order` at its reference prices, or at `limits` where those are lower.

@@ -5,32 +5,25 @@
 //! the leases of all copies have ended, so no copy can trade a finally failed order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_market::Market;
+use vireo_market::{
+    Market,
+    timing::{
+        ATTEMPT_MARGIN_MS, DEFAULT_LEASE_MARGIN_MS, LEASE_RENEWAL_INTERVAL_MS, MAX_LEASE_MARGIN_MS,
+        MIN_LEASE_AGE_MS, MIN_SETTLEMENT_MS, RESTART_MARGIN_MS, compute_time_budget_ms,
+    },
+};
 use vireo_protocol::{Header, Nullifier};
 
-use super::{Orders, Phase, block_rate::BlockRate};
+use super::{Orders, block_rate::BlockRate, history::MAX_FAILED_MATCHES, order_state::Phase};
 use crate::{
-    api::{Failure, NewOrder},
+    api::{Failure, MAX_LIFETIME_MS, NewOrder},
     clock::MAX_DRIFT_MS,
-    context::{Context, ORDER_EXPIRY_MARGIN_MS, SyncAction},
+    context::{Context, SyncAction},
     replicas::EXCLUSIVE_DURATION_MS,
     storage::{LogRecord, StoredOrder},
 };
 
-/// How long beyond the quote timeout the lease of an order with a `lifetime_ms` lasts. It is both the time in which
-/// a gateway must restart to continue the order, and the delay before its failure is final.
-const MAX_LEASE_MARGIN_MS: u64 = 14_000;
-const _: () = assert!(EXCLUSIVE_DURATION_MS + ORDER_EXPIRY_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
-/// The same for an order with the default lifetime, which need not outlast an outage.
-const DEFAULT_LEASE_MARGIN_MS: u64 = 9_000;
-/// How far an earlier run's estimate of ledger time can be ahead of the header at which this run caught up.
-pub(super) const RESTART_MARGIN_MS: u64 = 3_000;
-/// The ledger time between two scans for leases to renew.
-const RENEWAL_INTERVAL_MS: u64 = 1_000;
-/// A younger lease is not renewed, so an order that trades within this time costs no further write.
-const MIN_RENEWAL_AGE_MS: u64 = 2_000;
-/// No attempt starts unless it can outlive the quote timeout by this much.
-const MIN_ATTEMPT_MARGIN_MS: u64 = 1_000;
+const _: () = assert!(EXCLUSIVE_DURATION_MS + ATTEMPT_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
 /// The deadline of an order that was accepted while no block arrived. The ledger was then either halted or running
 /// out of the gateway's reach, and only a later block tells which.
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
@@ -40,6 +33,12 @@ pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
 }
 
 impl NewOrder {
+    /// Returns `lifetime_ms` or its default, which is enough for a trade despite one dishonest dealer.
+    pub fn get_lifetime_ms(&self, market: &Market) -> u64 {
+        let default_ms = compute_time_budget_ms(market.quote_timeout_ms, MAX_FAILED_MATCHES as u64);
+        self.lifetime_ms.unwrap_or(default_ms.min(MAX_LIFETIME_MS))
+    }
+
     /// Also the age since its `received_unix_ms` at which a new order expires without an attempt.
     pub fn get_lease_duration_ms(&self, market: &Market) -> u64 {
         market.quote_timeout_ms + self.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
@@ -129,7 +128,7 @@ impl AttemptBounds {
         let duration_ms = (context.get_attempt_lifetime_ms())
             .min(self.stop_ms.saturating_sub(context.now_ms))
             .min(self.max_expiry_ms.saturating_sub(ledger_time_ms));
-        (duration_ms >= context.market.quote_timeout_ms + MIN_ATTEMPT_MARGIN_MS)
+        (duration_ms >= context.market.quote_timeout_ms + MIN_SETTLEMENT_MS)
             .then_some(ledger_time_ms + duration_ms)
     }
 
@@ -157,13 +156,13 @@ impl Orders {
         if ledger_time_ms < self.next_renewal_ms || !context.replicas.failures.is_exclusive(context.now_ms) {
             return;
         }
-        self.next_renewal_ms = ledger_time_ms + RENEWAL_INTERVAL_MS;
+        self.next_renewal_ms = ledger_time_ms + LEASE_RENEWAL_INTERVAL_MS;
         for (&nullifier, order) in self.orders.iter_mut().filter(|(_, order)| order.stored.failure.is_none())
         {
             let StoredOrder { order: terms, lifetime, .. } = &mut order.stored;
             if lifetime.get_deadline_ms().is_none()
                 && order.is_synced
-                && !matches!(order.phase, Phase::Restored)
+                && !matches!(order.progress.phase, Phase::Restored)
                 && let Some(header) = context.ledger.get_header()
                 // A header that is ahead of the clock is from before a step back.
                 && header.wall_time_ms <= context.get_wall_time_ms() + MAX_DRIFT_MS
@@ -179,7 +178,7 @@ impl Orders {
             }
             let lease_end_ms = order.bounds.compute_lease_end_ms(context, terms);
             let max_due_end_ms =
-                ledger_time_ms + terms.get_lease_duration_ms(&context.market) - MIN_RENEWAL_AGE_MS;
+                ledger_time_ms + terms.get_lease_duration_ms(&context.market) - MIN_LEASE_AGE_MS;
             if lifetime.lease_end_ms < lease_end_ms.min(max_due_end_ms) {
                 lifetime.lease_end_ms = lease_end_ms;
                 context.log.append_change(LogRecord::LeaseRenewed { nullifier, lease_end_ms });

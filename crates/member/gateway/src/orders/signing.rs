@@ -3,35 +3,28 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use vireo_crypto::Digest;
-use vireo_market::{
-    Order,
-    messages::{REQUIRED_QUOTE_MARGIN_MS, RepeatCause, SETTLEMENT_RESERVE_MS},
-};
+use vireo_market::timing::{POSTPONEMENT_MS, REQUIRED_QUOTE_MARGIN_MS, WALL_TIME_MARGIN_MS};
 use vireo_protocol::{DateBound, InputBinding, Mode, Nullifier};
 use vireo_prover::{AccountKeys, DraftLine, OrderDraft, UnsignedOrder, create_orders};
-use vireo_wallet::GroupId;
 
-use super::{Attempt, OpenOrder, Orders, Phase, funding::is_funded};
+use super::{
+    OpenOrder, Orders,
+    attempt::AttemptPlan,
+    funding::{is_funded, list_dealer_assets},
+    order_state::{Phase, Signing},
+    terms::list_open_dealers,
+};
 use crate::{
     api::{Failure, NewOrderLine},
-    context::{Completed, Context, SyncAction},
+    context::{AttemptId, Completed, Context, SignedAttempt, SyncAction},
     finished::Fingerprint,
     identity::{compute_fingerprint, seal_fingerprint},
     storage::LogRecord,
     venue_lists::check_path_count,
-    venues::DecisionNode,
 };
 
 /// A job of this many attempts takes about as long as the sync beside it.
 const ATTEMPTS_PER_JOB: usize = 64;
-/// How often an order that requires a date bound checks whether the gateway knows the current date.
-const DATE_POLL_INTERVAL_MS: u64 = 100;
-/// How much longer an attempt is valid on wall time than on ledger time, which slow blocks delay.
-pub(crate) const WALL_TIME_MARGIN_MS: u64 = 3_000;
-
-/// An order's nullifier, and the number of one of its attempts.
-pub(crate) type AttemptId = (Nullifier, u16);
 
 pub(super) struct UnsignedAttempt {
     nullifier: Nullifier,
@@ -43,94 +36,69 @@ pub(super) struct UnsignedAttempt {
     expiry_reduction_ms: u32,
 }
 
-pub(crate) struct SignedAttempt {
-    id: AttemptId,
-    order: Order,
-    digest: Digest,
-}
-
-pub(super) struct Signing {
-    pub expiry_ms: u64,
-    number: u16,
-    coordinators: Vec<DecisionNode>,
-    repeat_cause: Option<RepeatCause>,
-    is_synced: bool,
-    signed: Option<SignedAttempt>,
-}
-
 impl Orders {
-    /// Starts an attempt that spends `inputs`. It is sent once it is signed and its lease is synced.
-    pub fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier, inputs: &[GroupId]) {
-        let (ledger_time_ms, is_overloaded) =
-            (context.estimate_ledger_time_ms(), self.is_overloaded(context));
-        let Some(open) = self.orders.get_mut(&nullifier) else { return };
-        let Some(mut expiry_ms) = open.bounds.compute_expiry_ms(context) else {
-            // An unanswered attempt, such as one from before a restart, can still trade. A failure would revoke it.
-            return match open.history.unanswered_expiry_ms.saturating_sub(ledger_time_ms) {
-                0 => self.fail_order(context, nullifier, Failure::Expired),
-                remaining_ms => self.retry_order(context, nullifier, remaining_ms),
-            };
-        };
-        if !context.replicas.failures.is_exclusive(context.now_ms) {
-            return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
-        }
-        let dealers = open.history.list_dealers(context, &self.dealer_refusals, &open.stored, is_overloaded);
-        // The dealers with attempts left may have been suspended since the previous attempt.
-        if dealers.is_empty() {
-            return self.fail_or_retry_with_all_dealers(context, nullifier, Failure::NoTrade);
-        }
-        let (repeat_cause, expired_match) =
-            open.history.select_repeat_cause(context, &open.stored, &dealers, is_overloaded);
-        if expired_match.is_some() {
-            expiry_ms =
-                expiry_ms.min(ledger_time_ms + context.market.quote_timeout_ms + SETTLEMENT_RESERVE_MS);
-        }
+    /// Returns the bound of an attempt that expires at `expiry_ms`, or `None` if none can start now.
+    fn find_date_bound(&self, context: &Context, open: &OpenOrder, expiry_ms: u64) -> Option<DateBound> {
         let instruments = open.stored.order.lines.iter().map(|line| &line.instrument);
-        let widest_bound = if context.market.requires_date_bound(instruments) {
-            context.find_date_bound()
+        let bound = if context.market.requires_date_bound(instruments) {
+            context.find_date_bound()?
         } else {
-            Some(DateBound { max_change_count: u32::MAX, max_wall_time_ms: u64::MAX })
+            DateBound { max_change_count: u32::MAX, max_wall_time_ms: u64::MAX }
         };
-        // A later attempt would get its receipt from a slow committee after the order's end, and hold a credit until then.
-        let delay_ms = self.block_rate.estimate_delay_ms();
         let remaining_ms = open.bounds.stop_ms - context.now_ms;
-        let Some(mut date_bound) =
-            widest_bound.filter(|_| remaining_ms >= context.market.quote_timeout_ms + delay_ms)
-        else {
-            return self.retry_order(context, nullifier, DATE_POLL_INTERVAL_MS);
-        };
         // A halt stops ledger time, and must not prolong the attempt.
-        let duration_ms = (expiry_ms - ledger_time_ms + WALL_TIME_MARGIN_MS).min(remaining_ms);
-        date_bound.max_wall_time_ms =
-            date_bound.max_wall_time_ms.min(context.get_wall_time_ms() + duration_ms);
-        let (client, path_count) = (open.stored.client, open.stored.order.path_count);
+        let duration_ms =
+            (expiry_ms - context.estimate_ledger_time_ms() + WALL_TIME_MARGIN_MS).min(remaining_ms);
+        let max_wall_time_ms = bound.max_wall_time_ms.min(context.get_wall_time_ms() + duration_ms);
+        // A later attempt would get its receipt from a slow committee after the order's end, and hold a credit until then.
+        (remaining_ms >= context.market.quote_timeout_ms + self.block_rate.estimate_delay_ms())
+            .then_some(DateBound { max_wall_time_ms, ..bound })
+    }
+
+    /// Starts an attempt on the order's notes. It is sent once it is signed and its lease is synced.
+    pub(super) fn start_attempt(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let open = &self.orders[&nullifier];
+        let conditions = self.create_conditions(context, open);
+        let (now_ms, ledger_time_ms) = (conditions.now_ms, conditions.ledger_time_ms);
+        let Some(expiry_ms) = open.bounds.compute_expiry_ms(context) else {
+            return self.await_last_attempt(context, nullifier);
+        };
+        let date_bound = self.find_date_bound(context, open, expiry_ms);
+        let Some(date_bound) = date_bound.filter(|_| context.replicas.failures.is_exclusive(now_ms)) else {
+            return self.postpone_order(context, nullifier, POSTPONEMENT_MS);
+        };
+        let open = self.orders.get_mut(&nullifier).expect("the order is open");
+        let (client, order, history) = (open.stored.client, &open.stored.order, &mut open.progress.history);
         // The member's venue list may have changed while the order waited for notes.
-        if check_path_count(context, open.account, path_count).is_err() {
+        if check_path_count(context, open.account, order.path_count).is_err() {
             return self.fail_order(context, nullifier, Failure::Refused);
         }
+        let dealers = list_open_dealers(&context.market, &client, order).collect();
+        let dealers = history.select_dealers(dealers, &conditions, |dealer| {
+            self.exclusions.is_excluded(now_ms, dealer, || list_dealer_assets(&context.market, order))
+        });
+        if dealers.is_empty() {
+            return self.fail_order(context, nullifier, Failure::NoTrade);
+        }
         let mut venues = match context.get_venue_list(open.account).cloned() {
-            Some(list) => context.venues.rotate_venues(context.now_ms, ledger_time_ms, &list),
+            Some(list) => context.venues.rotate_venues(now_ms, ledger_time_ms, &list),
             None => context.venues.rank_venues(&client),
         };
-        if let Some(expired) = &expired_match {
-            venues.sort_by_key(|venue| !expired.venues.contains(venue));
-        }
-        venues.sort_by_key(|venue| self.admission.is_venue_late(context.now_ms, *venue));
+        venues.sort_by_key(|venue| self.admission.is_venue_late(now_ms, *venue));
         let mut min_quote_expiry_ms =
             ledger_time_ms + context.market.quote_timeout_ms + REQUIRED_QUOTE_MARGIN_MS;
         if let Some((venue, offer_expiry_ms)) =
-            self.price_requests.find_accepted_offer(context, open.account, &open.stored.order)
+            self.price_requests.find_accepted_offer(context, open.account, order)
         {
             // The dealer trusts the venue that relayed its price, and its quote expires with that price.
             venues.sort_by_key(|other| *other != venue);
             min_quote_expiry_ms = min_quote_expiry_ms.min(offer_expiry_ms);
         }
-        let path_count = if open.history.is_single_path { 1 } else { path_count.into() };
-        let coordinators = context.venues.select_coordinators(context.now_ms, venues, path_count);
+        let path_count = if history.is_single_path { 1 } else { order.path_count.into() };
+        let coordinators = context.venues.select_coordinators(now_ms, venues, path_count);
         coordinators.iter().for_each(|node| self.admission.count_start(node.venue));
         let lease_end_ms = open.bounds.compute_lease_end_ms(context, &open.stored.order);
-        open.inputs = inputs.to_vec();
-        let OpenOrder { account, stored, history, limits, .. } = open;
+        let OpenOrder { account, stored, progress, limits, .. } = open;
         let (account, order, number) = (&context.accounts[*account], &stored.order, stored.attempt_count);
         let create_line = |(line, &limit): (&NewOrderLine, _)| DraftLine {
             instrument: line.instrument.clone(),
@@ -149,10 +117,13 @@ impl Orders {
             min_quote_expiry_ms,
             is_claim_allowed: order.mode == Mode::Optimistic,
             expiry_ms,
-            funding: account.create_funding(inputs),
+            funding: account.create_funding(&progress.inputs),
         };
-        history.has_expected_inputs = !account.get_funds().are_on_ledger(inputs);
-        history.is_unfunded = !is_funded(&context.market, order, limits, &draft.funding);
+        let plan = AttemptPlan {
+            is_unfunded: !is_funded(&context.market, order, limits, &draft.funding),
+            needs_early_probe: progress.history.needs_early_probe,
+            is_last: progress.history.is_last_attempt(&conditions),
+        };
         self.unsigned_attempts.push(UnsignedAttempt {
             nullifier,
             fingerprint: compute_fingerprint(order),
@@ -162,17 +133,11 @@ impl Orders {
             has_collar: order.lines.iter().any(|line| line.limit_price.is_none()),
             expiry_reduction_ms: (ledger_time_ms + context.get_attempt_lifetime_ms() - expiry_ms) as u32,
         });
-        let phase = Phase::Signing(Box::new(Signing {
-            expiry_ms,
-            number,
-            coordinators,
-            repeat_cause,
-            is_synced: false,
-            signed: None,
-        }));
-        self.replace_phase(nullifier, phase);
-        self.restored_inputs.holders.remove(&nullifier);
-        self.expiries.insert((expiry_ms, nullifier));
+        self.update_order(context, nullifier, |progress, _| {
+            progress.phase =
+                Phase::Signing(Box::new(Signing { number, expiry_ms, plan, is_synced: false, signed: None }));
+            Vec::new()
+        });
         self.restore_attempt(&nullifier, lease_end_ms);
         context.log.append_change(LogRecord::AttemptSigned { nullifier, lease_end_ms });
         context.log.run_after_sync(SyncAction::ConfirmAttempt((nullifier, number)));
@@ -218,39 +183,17 @@ impl Orders {
         });
     }
 
-    pub fn confirm_attempt(&mut self, context: &mut Context, id: AttemptId) {
-        self.update_signing(context, id, |signing| signing.is_synced = true);
+    pub fn confirm_attempt(&mut self, context: &mut Context, (nullifier, number): AttemptId) {
+        self.update_order(context, nullifier, |progress, inputs| {
+            progress.update_signing(&inputs.conditions, number, |signing| signing.is_synced = true)
+        });
     }
 
     pub fn handle_signed(&mut self, context: &mut Context, attempt: SignedAttempt) {
-        self.update_signing(context, attempt.id, |signing| signing.signed = Some(attempt));
-    }
-
-    /// Applies `update` if the attempt is still its order's current one, and sends it if it is then ready.
-    fn update_signing(
-        &mut self,
-        context: &mut Context,
-        (nullifier, number): AttemptId,
-        update: impl FnOnce(&mut Signing),
-    ) {
-        let Some(OpenOrder { phase, .. }) = self.orders.get_mut(&nullifier) else { return };
-        let signing = match phase {
-            Phase::Signing(signing) if signing.number == number => signing,
-            _ => return,
-        };
-        update(signing);
-        let is_synced = signing.is_synced;
-        let Some(SignedAttempt { order, digest, .. }) = signing.signed.take_if(|_| is_synced) else { return };
-        context.auctions.expect_notices(digest, &order.get_authorization().venues);
-        let (coordinators, repeat_cause) = (std::mem::take(&mut signing.coordinators), signing.repeat_cause);
-        *phase = Phase::Attempting(Box::new(Attempt::new(
-            digest,
-            order,
-            repeat_cause,
-            coordinators,
-            context.now_ms,
-        )));
-        self.attempts.insert(digest, nullifier);
-        self.update_attempt(context, &digest, Attempt::send_order);
+        let SignedAttempt { id: (nullifier, number), order, digest } = attempt;
+        self.update_order(context, nullifier, |progress, inputs| {
+            progress
+                .update_signing(&inputs.conditions, number, |signing| signing.signed = Some((digest, order)))
+        });
     }
 }

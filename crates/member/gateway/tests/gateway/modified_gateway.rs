@@ -13,8 +13,8 @@ use vireo_protocol::{
     wire::Envelope,
 };
 use vireo_prover::{
-    AccountKeys, DraftLine, Funding, FundingDraft, OrderDraft, PaymentDraft, PayoutDraft, create_funded_quotes, create_payment,
-    open_payout_memo, testing::*,
+    AccountKeys, DraftLine, Funding, FundingDraft, OrderDraft, PaymentDraft, PayoutDraft,
+    create_funded_quotes, create_payment, open_payout_memo, testing::*,
 };
 
 use crate::fixture::*;
@@ -30,7 +30,12 @@ pub enum AwardAnswer {
 }
 
 /// Signs the inputs of `funded` for `changed_quote`, or for the quote that `funded` itself states.
-fn sign_funding(keys: &AccountKeys, order_digest: Digest, changed_quote: Option<&Quote>, funded: &FundedQuote) -> QuoteFunding {
+fn sign_funding(
+    keys: &AccountKeys,
+    order_digest: Digest,
+    changed_quote: Option<&Quote>,
+    funded: &FundedQuote,
+) -> QuoteFunding {
     let (body, mut funding) = (&funded.authorization.body, Funding::default());
     funding.add_notes(&body.inputs, funded.terms.funding[0]);
     let quote = changed_quote.cloned().unwrap_or_else(|| Quote {
@@ -71,11 +76,19 @@ impl Fixture {
     }
 
     /// Makes `dealer` sign each funded quote anew, with the inputs that `change_funding` gives it.
-    pub fn change_fundings(&mut self, dealer: &str, mut change_funding: impl FnMut(&mut FundedQuote) + 'static) {
-        self.modify_dealer(dealer, |_| {}, move |funded| {
-            change_funding(funded);
-            AwardAnswer::Fund
-        });
+    pub fn change_fundings(
+        &mut self,
+        dealer: &str,
+        mut change_funding: impl FnMut(&mut FundedQuote) + 'static,
+    ) {
+        self.modify_dealer(
+            dealer,
+            |_| {},
+            move |funded| {
+                change_funding(funded);
+                AwardAnswer::Fund
+            },
+        );
     }
 
     /// Calls `change_quote` once for each quote of `dealer`, and `answer_award` once for each of its funded quotes.
@@ -101,8 +114,14 @@ impl Fixture {
                             change_quote(&mut quote);
                             let Quote { prices, expiry_ms, max_wall_time_ms, dealer_secret, .. } = quote;
                             let award_deadline_ms = quote.award_deadline_ms.min(expiry_ms);
-                            UnsignedResponse::Quote { prices, expiry_ms, award_deadline_ms, max_wall_time_ms, dealer_secret }
-                                .sign(&keys.signing_key, *order_digest)
+                            UnsignedResponse::Quote {
+                                prices,
+                                expiry_ms,
+                                award_deadline_ms,
+                                max_wall_time_ms,
+                                dealer_secret,
+                            }
+                            .sign(&keys.signing_key, *order_digest)
                         };
                         *response = responses.entry(*order_digest).or_insert_with(sign_quote).clone();
                     }
@@ -112,11 +131,14 @@ impl Fixture {
                     items.retain_mut(|(order_digest, _, funding)| {
                         let QuoteFunding::Funded(funded) = funding else { return true };
                         let quote = responses.get(order_digest).and_then(|response| response.as_quote());
-                        let answer = fundings.entry(*order_digest).or_insert_with(|| match answer_award(funded) {
-                            AwardAnswer::Fund => Some(sign_funding(&keys, *order_digest, quote, funded)),
-                            AwardAnswer::Shortfall => Some(QuoteFunding::sign_shortfall(&keys.signing_key, order_digest)),
-                            AwardAnswer::Ignore => None,
-                        });
+                        let answer =
+                            fundings.entry(*order_digest).or_insert_with(|| match answer_award(funded) {
+                                AwardAnswer::Fund => Some(sign_funding(&keys, *order_digest, quote, funded)),
+                                AwardAnswer::Shortfall => {
+                                    Some(QuoteFunding::sign_shortfall(&keys.signing_key, order_digest))
+                                }
+                                AwardAnswer::Ignore => None,
+                            });
                         answer.clone().map(|answer| *funding = answer).is_some()
                     });
                     ToVenue::Fundings(items)

@@ -1,0 +1,291 @@
+//! Decides how long a client waits for an overdue dealer before it waives that dealer. See `journal/waivers.md`.
+//!
+//! A slow gateway and a dishonest one send the same messages, so no rule gives the best quote in every run. This one
+//! waits while the order has the time, and bounds the total wait that one dealer can cause. It acts only on the reports of
+//! five members of one venue, which include three correct ones.
+
+use std::collections::BTreeMap;
+
+use vireo_crypto::PublicKey;
+use vireo_market::{
+    messages::SilentDealer,
+    timing::{
+        FREE_WAIT_MS, PROBE_INTERVAL_MS, REPORT_LIFETIME_MS, SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS,
+        WAIT_BUDGET_MS, WAIT_BUDGET_REFILL_MS, WAIT_REVIEW_INTERVAL_MS,
+    },
+};
+use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
+
+use crate::venues::DecisionNode;
+
+/// What an attempt knows of its wait for one dealer. All times are local.
+#[derive(Clone, Copy)]
+pub(super) struct Wait {
+    /// The end of the attempt's quote timeout.
+    pub timeout_ms: u64,
+    pub expiry_ms: u64,
+    /// Whether five members have reported the dealer, for this attempt or during it.
+    pub is_confirmed: bool,
+    /// Whether the dealer holds the award, and under five members have reported that. A waiver would then end the
+    /// auction before the ignored award can be counted.
+    pub is_award_unconfirmed: bool,
+    /// Whether earlier attempts have shown that a wait makes the other responses expire.
+    pub do_responses_expire: bool,
+    /// Whether the order has too little time, or too many incomplete attempts, for another.
+    pub is_last_attempt: bool,
+    pub is_overloaded: bool,
+    pub is_halted: bool,
+}
+
+#[derive(Default)]
+struct DealerRecord {
+    /// When each member has last reported the dealer as overdue.
+    overdue_reports: BTreeMap<DecisionNode, u64>,
+    /// When each member has last listed the dealer as silent, and the duration that it has stated.
+    silence_reports: BTreeMap<DecisionNode, (u64, u64)>,
+    /// When each leader has last reported that an award of the dealer expired.
+    expired_awards: BTreeMap<DecisionNode, u64>,
+    /// The used part of [`WAIT_BUDGET_MS`] at `charged_until_ms`.
+    charged_ms: u64,
+    charged_until_ms: u64,
+    next_probe_ms: u64,
+}
+
+/// Its keys are dealers of the market, whose size bounds them.
+#[derive(Default)]
+pub(super) struct DealerHealth(BTreeMap<PublicKey, DealerRecord>);
+
+/// Returns the values of the first venue that has [`DECISION_QUORUM`] of `reports`, which are in ascending order.
+fn find_quorum<T: Copy>(reports: impl Iterator<Item = (DecisionNode, T)>) -> Option<Vec<T>> {
+    let reports: Vec<_> = reports.collect();
+    let mut venues = reports.chunk_by(|(first, _), (second, _)| first.venue == second.venue);
+    Some(venues.find(|reports| reports.len() >= DECISION_QUORUM)?.iter().map(|(_, value)| *value).collect())
+}
+
+impl DealerRecord {
+    fn is_late(&self, now_ms: u64) -> bool {
+        let reports =
+            self.overdue_reports.iter().filter(|(_, time_ms)| now_ms < **time_ms + REPORT_LIFETIME_MS);
+        find_quorum(reports.map(|(member, _)| (*member, ()))).is_some()
+    }
+
+    fn find_silence_ms(&self, now_ms: u64) -> Option<u64> {
+        let reports =
+            self.silence_reports.iter().filter(|(_, (time_ms, _))| now_ms < time_ms + SILENCE_LIFETIME_MS);
+        let mut durations_ms =
+            find_quorum(reports.map(|(member, (_, duration_ms))| (*member, *duration_ms)))?;
+        durations_ms.sort_unstable();
+        Some(durations_ms[DECISION_WEAK_QUORUM - 1])
+    }
+
+    fn compute_charged_ms(&self, now_ms: u64) -> u64 {
+        let refill_ms = now_ms.saturating_sub(self.charged_until_ms) * WAIT_BUDGET_MS / WAIT_BUDGET_REFILL_MS;
+        self.charged_ms.saturating_sub(refill_ms)
+    }
+}
+
+impl DealerHealth {
+    /// Returns whether this report confirms the dealer as late.
+    pub fn record_overdue(&mut self, now_ms: u64, sender: DecisionNode, dealer: PublicKey) -> bool {
+        let record = self.0.entry(dealer).or_default();
+        let was_late = record.is_late(now_ms);
+        record.overdue_reports.insert(sender, now_ms);
+        !was_late && record.is_late(now_ms)
+    }
+
+    /// Records that `dealer` has responded in time.
+    pub fn withdraw_reports(&mut self, dealer: &PublicKey) {
+        if let Some(record) = self.0.get_mut(dealer) {
+            record.overdue_reports.clear();
+        }
+    }
+
+    /// Records that an award of `leader` has expired without a funding. Returns whether a correct leader has seen that.
+    pub fn record_expired_award(&mut self, now_ms: u64, leader: DecisionNode, dealer: PublicKey) -> bool {
+        let reports = &mut self.0.entry(dealer).or_default().expired_awards;
+        reports.insert(leader, now_ms);
+        reports.retain(|_, time_ms| now_ms < *time_ms + REPORT_LIFETIME_MS);
+        reports.keys().filter(|member| member.venue == leader.venue).count() >= DECISION_WEAK_QUORUM
+    }
+
+    /// Replaces the list of `sender`. Returns whether it confirms a dealer as silent.
+    pub fn record_silences(&mut self, now_ms: u64, sender: DecisionNode, silences: &[SilentDealer]) -> bool {
+        let mut is_any_confirmed = false;
+        for (dealer, record) in &mut self.0 {
+            if silences.iter().all(|silence| silence.dealer != *dealer) {
+                record.silence_reports.remove(&sender);
+            }
+        }
+        for silence in silences {
+            let record = self.0.entry(silence.dealer).or_default();
+            let was_silent = record.find_silence_ms(now_ms).is_some();
+            record.silence_reports.insert(sender, (now_ms, silence.duration_ms));
+            is_any_confirmed |= !was_silent && record.find_silence_ms(now_ms).is_some();
+        }
+        is_any_confirmed
+    }
+
+    pub fn is_late(&self, now_ms: u64, dealer: &PublicKey) -> bool {
+        self.0.get(dealer).is_some_and(|record| record.is_late(now_ms))
+    }
+
+    /// Returns the time since the last heartbeat of a dealer that is confirmed as silent.
+    pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey) -> Option<u64> {
+        self.0.get(dealer)?.find_silence_ms(now_ms)
+    }
+
+    /// Returns whether all members should now ask `dealer`, and if so counts that probe.
+    pub fn start_probe(&mut self, now_ms: u64, dealer: PublicKey) -> bool {
+        let record = self.0.entry(dealer).or_default();
+        let is_due = now_ms >= record.next_probe_ms;
+        if is_due {
+            record.next_probe_ms = now_ms + PROBE_INTERVAL_MS;
+        }
+        is_due
+    }
+
+    /// Charges the dealer's budget for `wait` up to now. Waits that overlap count once.
+    pub fn charge_wait(&mut self, now_ms: u64, dealer: PublicKey, wait: &Wait) {
+        let record = self.0.entry(dealer).or_default();
+        let start_ms = (wait.timeout_ms + FREE_WAIT_MS)
+            .max(now_ms.saturating_sub(WAIT_REVIEW_INTERVAL_MS))
+            .max(record.charged_until_ms);
+        if wait.is_confirmed && !wait.is_halted && now_ms > start_ms {
+            record.charged_ms = WAIT_BUDGET_MS.min(record.compute_charged_ms(now_ms) + now_ms - start_ms);
+            record.charged_until_ms = now_ms;
+        }
+    }
+
+    /// Returns when to waive `dealer`, or `None` to let the attempt end as incomplete. The first rule that fits applies.
+    pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
+        let record = self.0.get(dealer)?;
+        let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
+        // An overload delays every dealer, so it does not excuse one that is late alone.
+        let is_only_late_dealer =
+            || self.0.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms));
+        if record.find_silence_ms(now_ms).is_some() {
+            Some(0)
+        } else if !wait.is_confirmed || wait.is_halted {
+            None
+        } else if wait.is_overloaded {
+            (is_budget_spent && is_only_late_dealer()).then_some(wait.timeout_ms + FREE_WAIT_MS)
+        } else {
+            [
+                wait.do_responses_expire.then_some(0),
+                (is_budget_spent && !wait.is_award_unconfirmed).then_some(wait.timeout_ms + FREE_WAIT_MS),
+                wait.is_last_attempt.then(|| wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS)),
+            ]
+            .into_iter()
+            .flatten()
+            .min()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEALER: PublicKey = PublicKey([1; 32]);
+    const RIVAL: PublicKey = PublicKey([2; 32]);
+    const WAIT: Wait = Wait {
+        timeout_ms: 1_000,
+        expiry_ms: 7_000,
+        is_confirmed: true,
+        is_award_unconfirmed: false,
+        do_responses_expire: false,
+        is_last_attempt: false,
+        is_overloaded: false,
+        is_halted: false,
+    };
+
+    fn list_members(count: usize) -> impl Iterator<Item = DecisionNode> {
+        (0..count).map(|index| DecisionNode { venue: 0, index })
+    }
+
+    fn confirm_late(health: &mut DealerHealth, now_ms: u64, dealer: PublicKey) {
+        list_members(5).for_each(|member| _ = health.record_overdue(now_ms, member, dealer));
+    }
+
+    /// Charges `wait_count` overlapping waits without a gap, and returns when the budget is spent.
+    fn find_budget_end_ms(health: &mut DealerHealth, wait: &Wait, wait_count: u64) -> Option<u64> {
+        (0..200_000).step_by((WAIT_REVIEW_INTERVAL_MS / wait_count) as usize).find(|&now_ms| {
+            health.charge_wait(now_ms, DEALER, wait);
+            health.select_waiver_time_ms(now_ms, &DEALER, &WAIT).is_some()
+        })
+    }
+
+    #[test]
+    fn confirm_a_late_dealer_only_with_five_current_reports_of_one_venue() {
+        let mut health = DealerHealth::default();
+        health.record_overdue(0, DecisionNode { venue: 1, index: 4 }, DEALER);
+
+        let confirmations =
+            Vec::from_iter(list_members(6).map(|member| health.record_overdue(0, member, DEALER)));
+
+        assert_eq!(confirmations, [false, false, false, false, true, false]);
+        assert!(
+            health.is_late(REPORT_LIFETIME_MS - 1, &DEALER) && !health.is_late(REPORT_LIFETIME_MS, &DEALER)
+        );
+        health.withdraw_reports(&DEALER);
+        assert!(!health.is_late(0, &DEALER));
+    }
+
+    #[test]
+    fn take_the_duration_of_a_silence_from_a_correct_member_and_only_from_its_latest_list() {
+        let mut health = DealerHealth::default();
+        for (member, duration_ms) in list_members(5).zip([0, 0, 5_000, 5_100, u64::MAX]) {
+            assert_eq!(health.find_silence_ms(0, &DEALER), None);
+            health.record_silences(0, member, &[SilentDealer { dealer: DEALER, duration_ms }]);
+        }
+
+        assert_eq!(health.find_silence_ms(0, &DEALER), Some(5_000));
+        assert_eq!(health.select_waiver_time_ms(0, &DEALER, &Wait { is_halted: true, ..WAIT }), Some(0));
+        assert_eq!(health.find_silence_ms(SILENCE_LIFETIME_MS, &DEALER), None);
+        health.record_silences(0, DecisionNode { venue: 0, index: 0 }, &[]);
+        assert_eq!(health.find_silence_ms(0, &DEALER), None);
+    }
+
+    #[test]
+    fn waive_a_dealer_with_budget_only_in_a_last_attempt_or_if_responses_expire() {
+        let mut health = DealerHealth::default();
+        confirm_late(&mut health, 0, DEALER);
+        let last_wait = Wait { is_last_attempt: true, ..WAIT };
+        let expiring_wait = Wait { do_responses_expire: true, ..last_wait };
+
+        for (wait, expected_ms) in [
+            (WAIT, None),
+            (last_wait, Some(4_000)),
+            (expiring_wait, Some(0)),
+            (Wait { is_confirmed: false, ..expiring_wait }, None),
+            (Wait { is_halted: true, ..expiring_wait }, None),
+            (Wait { is_overloaded: true, ..expiring_wait }, None),
+        ] {
+            assert_eq!(health.select_waiver_time_ms(0, &DEALER, &wait), expected_ms);
+        }
+    }
+
+    #[test]
+    fn charge_overlapping_waits_once_and_none_that_is_unconfirmed_or_in_a_halt() {
+        // The budget lasts 60 s / (1 - 60 / 300) after the free wait.
+        for wait_count in [1, 5] {
+            let end_ms = find_budget_end_ms(&mut DealerHealth::default(), &WAIT, wait_count).unwrap();
+            assert!((76_000..=77_000).contains(&end_ms), "end_ms {end_ms}");
+        }
+        for wait in [Wait { is_confirmed: false, ..WAIT }, Wait { is_halted: true, ..WAIT }] {
+            assert_eq!(find_budget_end_ms(&mut DealerHealth::default(), &wait, 1), None);
+        }
+    }
+
+    #[test]
+    fn waive_a_dealer_without_budget_under_overload_only_if_no_other_is_late() {
+        let (mut health, wait) = (DealerHealth::default(), Wait { is_overloaded: true, ..WAIT });
+        let now_ms = find_budget_end_ms(&mut health, &wait, 1).unwrap();
+        assert_eq!(health.select_waiver_time_ms(now_ms, &DEALER, &wait), Some(2_000));
+
+        confirm_late(&mut health, now_ms, RIVAL);
+
+        assert_eq!(health.select_waiver_time_ms(now_ms, &DEALER, &wait), None);
+        assert_eq!(health.select_waiver_time_ms(now_ms, &DEALER, &WAIT), Some(2_000));
+    }
+}

@@ -1,0 +1,135 @@
+//! What an order's earlier attempts have shown. A restart loses it, which only costs attempts.
+
+use vireo_crypto::PublicKey;
+use vireo_market::timing::compute_time_budget_ms;
+
+/// How many matches of one order a dealer may fail by its own action. After two, a takeover costs no price.
+pub(super) const MAX_FAILED_MATCHES: usize = 2;
+/// The same for causes that a rival, a leader or an overload can bring about, while the order has the time.
+const MAX_EXCUSED_MATCHES: usize = 6;
+/// How many attempts may end without a dealer's response before the next one waives it.
+const MAX_INCOMPLETE_ATTEMPTS: u16 = 6;
+/// The same once the order lacks the time for [`MAX_FAILED_MATCHES`] further attempts and a trade.
+const MIN_INCOMPLETE_ATTEMPTS: u16 = 2;
+/// After this many attempts whose responses have expired, the order waits for no overdue dealer.
+const MAX_EXPIRED_ATTEMPTS: u16 = 2;
+
+/// The state of the gateway and of the order's lifetime, on which a transition depends.
+#[derive(Clone, Copy)]
+pub(super) struct Conditions {
+    pub now_ms: u64,
+    /// An estimate.
+    pub ledger_time_ms: u64,
+    pub quote_timeout_ms: u64,
+    /// What is left of the order's lifetime.
+    pub remaining_ms: u64,
+    /// Whether the ledger, the venues or this gateway are overloaded, so that a correct dealer may be late.
+    pub is_overloaded: bool,
+    pub is_halted: bool,
+}
+
+impl Conditions {
+    /// Returns whether the order lacks the time for `failed_count` failed attempts and a trade.
+    fn is_deadline_near(&self, failed_count: usize) -> bool {
+        self.remaining_ms < compute_time_budget_ms(self.quote_timeout_ms, failed_count as u64)
+    }
+}
+
+/// Why a dealer's best quote has not traded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FailedMatch {
+    IgnoredAward,
+    Equivocation,
+    InputSpent,
+    /// The funded quote has expired on its way to the ledger, which a late rival or a leader can cause.
+    QuoteExpired,
+}
+
+impl FailedMatch {
+    /// Returns whether no correct dealer causes it under `conditions`, except through a fault of its own.
+    pub fn is_attributable(self, conditions: &Conditions) -> bool {
+        match self {
+            Self::Equivocation => true,
+            Self::IgnoredAward | Self::InputSpent => !conditions.is_overloaded && !conditions.is_halted,
+            Self::QuoteExpired => false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    /// The dealer of each failed match, and whether the failure is attributable to it.
+    failed_matches: Vec<(PublicKey, bool)>,
+    /// The length of `failed_matches` when the order readmitted the dealers that it had left out. It does so once.
+    readmission_index: Option<usize>,
+    /// The attempts that have waited for a dealer until their end.
+    pub incomplete_count: u16,
+    /// The attempts in which a response or the winning quote has expired.
+    pub expired_count: u16,
+    pub invalid_count: u16,
+    pub busy_count: u16,
+    /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
+    pub is_single_path: bool,
+    /// Whether the previous attempt has ended before five members could report its dealer.
+    pub needs_early_probe: bool,
+}
+
+impl History {
+    /// Returns whether an attempt that starts now waives an overdue dealer instead of being repeated.
+    pub fn is_last_attempt(&self, conditions: &Conditions) -> bool {
+        conditions.is_deadline_near(0)
+            || self.incomplete_count >= MAX_INCOMPLETE_ATTEMPTS
+            || (self.incomplete_count >= MIN_INCOMPLETE_ATTEMPTS
+                && conditions.is_deadline_near(MAX_FAILED_MATCHES))
+    }
+
+    pub fn do_responses_expire(&self) -> bool {
+        self.expired_count >= MAX_EXPIRED_ATTEMPTS
+    }
+
+    pub fn record_failed_match(&mut self, dealer: PublicKey, is_attributable: bool) {
+        self.failed_matches.push((dealer, is_attributable));
+    }
+
+    pub fn is_left_out(&self, dealer: &PublicKey, conditions: &Conditions) -> bool {
+        let failures = self.failed_matches.iter().filter(|(other, _)| other == dealer);
+        let failure_count = failures.clone().count();
+        failure_count >= MAX_EXCUSED_MATCHES
+            || failures.filter(|(_, is_attributable)| *is_attributable).count() >= MAX_FAILED_MATCHES
+            || (failure_count >= MAX_FAILED_MATCHES
+                && !conditions.is_overloaded
+                && conditions.is_deadline_near(1))
+    }
+
+    /// Readmits the dealers that `asked_dealers` lacks for their failed matches. Returns whether there is any, and the
+    /// order has not done so before.
+    pub fn readmit_dealers(&mut self, asked_dealers: &[PublicKey]) -> bool {
+        let is_readmitted = self.readmission_index.is_none()
+            && self.failed_matches.iter().any(|(dealer, _)| !asked_dealers.contains(dealer));
+        if is_readmitted {
+            self.readmission_index = Some(self.failed_matches.len());
+        }
+        is_readmitted
+    }
+
+    /// Returns those of `dealers` that the next attempt asks. It asks an excluded one only if no other remains.
+    ///
+    /// The list is empty once a match has failed after the readmission.
+    pub fn select_dealers(
+        &mut self,
+        dealers: Vec<PublicKey>,
+        conditions: &Conditions,
+        is_excluded: impl Fn(&PublicKey) -> bool,
+    ) -> Vec<PublicKey> {
+        if self.readmission_index.is_none() {
+            let remaining_dealers = dealers.iter().filter(|dealer| !self.is_left_out(dealer, conditions));
+            let (excluded, admitted): (Vec<_>, Vec<_>) =
+                remaining_dealers.partition(|dealer| is_excluded(dealer));
+            if let Some(selected) = [admitted, excluded].into_iter().find(|list| !list.is_empty()) {
+                return selected;
+            }
+            self.readmit_dealers(&[]);
+        }
+        if self.readmission_index == Some(self.failed_matches.len()) { dealers } else { Vec::new() }
+    }
+}

@@ -1,0 +1,137 @@
+//! Each order's one reservation of notes.
+//!
+//! The log has an order's notes while an attempt may be live. It does not show which attempts a venue has closed, so a
+//! restart treats them as live, reserves the notes again, and revokes the attempts of failed orders.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use vireo_market::timing::{MAX_YIELD_DELAY_MS, RESTART_MARGIN_MS};
+use vireo_protocol::{AssetId, Nullifier, list_input_assets};
+use vireo_wallet::{GroupId, Need};
+
+use super::{Orders, funding::compute_needs, order_state::Phase, terms::validate_hosted_order};
+use crate::{
+    accounts::{AccountIndex, Holder},
+    api::Failure,
+    context::Context,
+    storage::{AttemptInputs, LogRecord},
+};
+
+impl Orders {
+    /// Starts the next attempt of an order that `Admission` has released, on its own notes or once it has some.
+    pub(super) fn admit_order(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let Some(order) =
+            self.orders.get(&nullifier).filter(|order| matches!(order.progress.phase, Phase::Queued))
+        else {
+            return;
+        };
+        // A change of the market or of the member's controls can make an accepted order invalid.
+        let limits = validate_hosted_order(context, order.account, &order.stored.order).ok().filter(|_| {
+            order.stored.attempt_count < u16::MAX && !self.precedes_correction(context, &order.stored.order)
+        });
+        let Some(limits) = limits else { return self.fail_order(context, nullifier, Failure::Refused) };
+        if order.bounds.compute_expiry_ms(context).is_none() {
+            return self.await_last_attempt(context, nullifier);
+        }
+        let (account, needs) = (order.account, compute_needs(&context.market, &order.stored.order, &limits));
+        let has_inputs = !order.progress.inputs.is_empty();
+        self.orders.entry(nullifier).and_modify(|order| order.limits = limits);
+        if has_inputs && self.reserve_inputs(context, nullifier) {
+            if self.do_inputs_cover(context, nullifier, &needs) {
+                return self.start_attempt(context, nullifier);
+            }
+            return self.update_order(context, nullifier, |progress, inputs| {
+                progress.yield_notes(inputs.conditions.now_ms, 0, inputs.get_link_status)
+            });
+        }
+        self.update_order(context, nullifier, |progress, inputs| {
+            progress.request_notes(inputs.conditions.now_ms)
+        });
+        if context.accounts.update_allocator(account).request(Holder::Order(nullifier), &needs).is_err() {
+            self.fail_order(context, nullifier, Failure::Unfunded);
+        }
+    }
+
+    /// Logs `inputs`, which the attempt's own sync makes durable, and starts the attempt.
+    pub fn handle_grant(&mut self, context: &mut Context, nullifier: Nullifier, inputs: Vec<GroupId>) {
+        let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        context.log.append_change(LogRecord::InputsGranted((nullifier, inputs.clone())));
+        order.progress.inputs = inputs;
+        self.start_attempt(context, nullifier);
+    }
+
+    /// Makes the orders of a dealer's `account` give up their notes of `asset`, for which one of its awards waits.
+    ///
+    /// Two dealers that order from each other could otherwise each hold the notes that the other's order needs.
+    pub fn yield_notes(&mut self, context: &mut Context, account: AccountIndex, asset: AssetId) {
+        let holders = context.accounts[account].get_funds().allocator.list_uncertified_holders(&asset);
+        for holder in Vec::from_iter(holders) {
+            if let Holder::Order(nullifier) = holder {
+                let delay_ms = context.rng.random_range(1..=MAX_YIELD_DELAY_MS);
+                self.update_order(context, nullifier, |progress, inputs| {
+                    progress.yield_notes(inputs.conditions.now_ms, delay_ms, inputs.get_link_status)
+                });
+            }
+        }
+    }
+
+    /// Applies a [`LogRecord::InputsGranted`].
+    pub fn restore_inputs(&mut self, attempt: AttemptInputs) {
+        self.restored_inputs.push(attempt);
+    }
+
+    pub fn list_attempt_inputs(&self) -> Vec<AttemptInputs> {
+        let holders = self.orders.iter().filter(|(_, order)| !order.progress.inputs.is_empty());
+        (self.restored_inputs.iter().filter(|(nullifier, _)| self.orders.contains_key(nullifier)).cloned())
+            .chain(holders.map(|(nullifier, order)| (*nullifier, order.progress.inputs.clone())))
+            .collect()
+    }
+
+    /// Gives each restored order its latest notes. The wallets must be complete.
+    ///
+    /// In the log of an earlier release, several orders can name one note. It goes to the latest.
+    pub(super) fn reserve_restored_inputs(&mut self, context: &mut Context) {
+        let (ledger_time_ms, mut visited_orders) = (context.estimate_ledger_time_ms(), BTreeSet::new());
+        for (nullifier, inputs) in std::mem::take(&mut self.restored_inputs).into_iter().rev() {
+            let Some(order) = self.orders.get(&nullifier).filter(|_| visited_orders.insert(nullifier)) else {
+                continue;
+            };
+            // The log does not show when the attempts expire.
+            let expiry_ms = (order.stored.lifetime.lease_end_ms)
+                .min(ledger_time_ms + RESTART_MARGIN_MS + context.get_attempt_lifetime_ms());
+            if expiry_ms > ledger_time_ms && !inputs.is_empty() {
+                self.update_order(context, nullifier, |progress, _| {
+                    progress.restore_inputs(inputs, expiry_ms);
+                    Vec::new()
+                });
+                self.reserve_inputs(context, nullifier);
+            }
+        }
+    }
+
+    /// Reserves the order's notes, unless it holds them. Returns false if one is not on the ledger, or is not free.
+    pub(super) fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
+        let (order, holder) = (&self.orders[&nullifier], Holder::Order(nullifier));
+        let (funds, inputs) = (context.accounts.update_funds(order.account), &order.progress.inputs);
+        funds.allocator.get_state(holder).is_some()
+            || funds.create_funding(inputs).is_some_and(|funding| {
+                let needs =
+                    list_input_assets(funding.get_inputs()).into_iter().map(|asset| Need::new(asset, 0));
+                funds.allocator.restore_reservation(holder, &Vec::from_iter(needs), inputs)
+            })
+    }
+
+    /// Returns whether the order's notes are enough for `needs`, or all that its account has.
+    fn do_inputs_cover(&self, context: &Context, nullifier: Nullifier, needs: &[Need]) -> bool {
+        let order = &self.orders[&nullifier];
+        let account = &context.accounts[order.account];
+        let funding = account.create_funding(&order.progress.inputs);
+        let totals =
+            Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals()));
+        needs.iter().all(|need| {
+            let amount = u128::from(need.amount).min(account.get_funds().allocator.get_total(&need.asset));
+            totals.iter().any(|(asset, total)| *asset == need.asset && total.value >= amount)
+        })
+    }
+}

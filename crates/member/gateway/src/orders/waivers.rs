@@ -1,0 +1,141 @@
+//! The transitions of an order whose auction waits for a dealer: probes, which confirm that, and waivers.
+
+use vireo_market::{
+    messages::OverdueReport,
+    timing::{MAX_WAIT_MS, MIN_SETTLEMENT_MS, REPORT_DELAY_MS, WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS},
+};
+use vireo_protocol::limits::DECISION_QUORUM;
+
+use super::{
+    attempt::Attempt,
+    dealer_health::{DealerHealth, Wait},
+    history::Conditions,
+    order_state::{Action, Phase, Progress},
+    outcomes::Sender,
+};
+
+impl Attempt {
+    /// Returns when all members must ask the dealers, if reports that follow the leader's would come too late.
+    pub fn find_early_probe_ms(&self) -> Option<u64> {
+        let last_waiver_ms = (self.timeout_ms + MAX_WAIT_MS)
+            .min(self.local_expiry_ms.saturating_sub(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS));
+        let probe_duration_ms = self.timeout_ms - self.sent_ms + REPORT_DELAY_MS + WAIT_REVIEW_INTERVAL_MS;
+        // Most auctions end before this minimum, and then need no probe.
+        let probe_ms =
+            last_waiver_ms.saturating_sub(probe_duration_ms).max(self.sent_ms + WAIT_REVIEW_INTERVAL_MS);
+        if self.plan.needs_early_probe {
+            Some(self.sent_ms)
+        } else {
+            (self.plan.is_last && probe_ms < self.sent_ms + probe_duration_ms).then_some(probe_ms)
+        }
+    }
+}
+
+impl Progress {
+    pub fn handle_overdue(
+        &mut self,
+        conditions: &Conditions,
+        health: &mut DealerHealth,
+        (index, Sender { member, is_assigned, .. }): (usize, Sender),
+        report: OverdueReport,
+    ) -> Vec<Action> {
+        let (Attempt { order, reports, .. }, now_ms) = (&mut self.attempts[index], conditions.now_ms);
+        let mut is_any_confirmed = false;
+        for &dealer in order.terms.list_dealers(report.dealers) {
+            is_any_confirmed |= health.record_overdue(now_ms, member, dealer);
+        }
+        reports.overdue.add_report(member, report.dealers);
+        if report.is_awarded {
+            reports.unfunded_awards.add_report(member, report.dealers);
+        }
+        let mut actions = Vec::from_iter(is_any_confirmed.then_some(Action::ReviewWaits));
+        if is_assigned {
+            reports.first_report_ms.get_or_insert(now_ms);
+            reports.latest_reports.retain(|(sender, ..)| *sender != member);
+            reports.latest_reports.push((member, report, now_ms));
+            actions.extend(self.review_wait(conditions, health));
+        }
+        actions
+    }
+
+    /// Charges the wait for each overdue dealer of the current attempt, and waives or probes those that are due.
+    pub fn review_wait(&mut self, conditions: &Conditions, health: &mut DealerHealth) -> Vec<Action> {
+        let (Phase::Auctioning { review_ms, .. }, Some(attempt)) =
+            (&mut self.phase, self.attempts.last_mut())
+        else {
+            return Vec::new();
+        };
+        let (now_ms, venues, early_probe_ms) =
+            (conditions.now_ms, attempt.list_open_venues(), attempt.find_early_probe_ms());
+        let Attempt {
+            digest, ref order, ref mut reports, plan, timeout_ms, local_expiry_ms, matched, ..
+        } = *attempt;
+        let (awaited_dealers, awarded_dealers) = reports.find_awaited_dealers(now_ms);
+        let can_probe = !reports.is_probed && matched.is_none() && !conditions.is_halted;
+        let is_early_probe_due =
+            can_probe && !conditions.is_overloaded && early_probe_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        // The first poll, which carries no order, shows whether the dealer is silent.
+        let is_probe_due = can_probe
+            && reports.first_report_ms.is_some_and(|time_ms| time_ms + WAIT_REVIEW_INTERVAL_MS <= now_ms);
+        let (earlier_waiver, mut is_probed) =
+            (reports.waived_dealers, is_early_probe_due && plan.needs_early_probe);
+        let mut next_review_ms = now_ms + WAIT_REVIEW_INTERVAL_MS;
+        for dealer in order.terms.list_dealers(!earlier_waiver) {
+            let mask = order.terms.get_dealer_mask(dealer);
+            let (is_late, is_silent) =
+                (health.is_late(now_ms, dealer), health.find_silence_ms(now_ms, dealer).is_some());
+            // A slow link can delay the coordinator's own quote timeout until a short attempt has no time left.
+            if awaited_dealers & mask == 0 && !(is_silent && plan.is_last && now_ms >= timeout_ms) {
+                is_probed |=
+                    is_early_probe_due && !is_late && !is_silent && health.start_probe(now_ms, *dealer);
+                continue;
+            }
+            if is_late || reports.overdue.find_dealers(DECISION_QUORUM) & mask != 0 {
+                reports.confirmed_dealers |= mask;
+            }
+            let wait = Wait {
+                timeout_ms,
+                expiry_ms: local_expiry_ms,
+                is_confirmed: reports.confirmed_dealers & mask != 0,
+                is_award_unconfirmed: awarded_dealers
+                    & mask
+                    & !reports.unfunded_awards.find_dealers(DECISION_QUORUM)
+                    != 0,
+                do_responses_expire: self.history.do_responses_expire(),
+                is_last_attempt: plan.is_last,
+                is_overloaded: conditions.is_overloaded,
+                is_halted: conditions.is_halted,
+            };
+            if matched.is_none() {
+                health.charge_wait(now_ms, *dealer, &wait);
+            }
+            match health.select_waiver_time_ms(now_ms, dealer, &wait) {
+                Some(waiver_ms) if waiver_ms <= now_ms => reports.waived_dealers |= mask,
+                waiver_ms => {
+                    next_review_ms = next_review_ms.min(waiver_ms.unwrap_or(u64::MAX));
+                    let needs_own_probe = wait.is_award_unconfirmed && !conditions.is_overloaded;
+                    is_probed |= (is_probe_due || is_early_probe_due)
+                        && (needs_own_probe || health.start_probe(now_ms, *dealer));
+                }
+            }
+        }
+        let mut actions = Vec::new();
+        if reports.waived_dealers != earlier_waiver {
+            actions.push(Action::Waive(digest, venues.clone(), reports.waived_dealers));
+        }
+        reports.is_probed |= is_probed;
+        let is_waiting = awaited_dealers & !reports.waived_dealers != 0;
+        for venue in venues {
+            if is_probed {
+                actions.push(Action::Probe { digest, venue, is_overdue: is_waiting });
+            } else if awaited_dealers != 0 && matched.is_none() {
+                actions.push(Action::PollSilentDealers(venue));
+            }
+        }
+        *review_ms = match early_probe_ms.filter(|_| matched.is_none()) {
+            _ if is_waiting => Some(next_review_ms),
+            probe_ms => probe_ms.map(|probe_ms| probe_ms.max(next_review_ms)),
+        };
+        actions
+    }
+}
