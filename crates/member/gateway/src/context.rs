@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Market, Order, timing::ATTEMPT_MARGIN_MS};
-use vireo_protocol::{Configuration, Nullifier, Payment, Receipt, Submission};
+use vireo_protocol::{Configuration, DateBound, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
 use vireo_runtime::{Effects, FileError, Priority};
 
@@ -126,6 +126,10 @@ impl Context {
 
     pub fn get_attempt_lifetime_ms(&self) -> u64 {
         self.market.quote_timeout_ms + ATTEMPT_MARGIN_MS
+    }
+
+    pub fn is_date_bound_exceeded(&self, bound: Option<DateBound>) -> bool {
+        bound.zip(self.ledger.get_header()).is_some_and(|(bound, header)| bound.is_exceeded(header))
     }
 
     pub fn is_suspended(&self, account: AccountIndex) -> bool {

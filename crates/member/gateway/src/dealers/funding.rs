@@ -120,7 +120,8 @@ impl Reservation {
             Hold::Waiting { .. } => covers(&self.legs),
             Hold::Preempted { .. } | Hold::Released => false,
             _ => accounts[self.pair.0].get_funds().create_funding(&self.inputs).is_some_and(|funding| {
-                let totals = funding.get_totals().iter().map(|total| total.value.try_into().unwrap_or(u64::MAX));
+                let totals =
+                    funding.get_totals().iter().map(|total| total.value.try_into().unwrap_or(u64::MAX));
                 covers(&Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(totals)))
             }),
         }

@@ -10,7 +10,7 @@ use std::{path::Path, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
 use vireo_market::{
-    Market, PriceContent,
+    Market, PriceContent, Waiver,
     messages::{ToMember, ToVenue},
 };
 use vireo_protocol::{
@@ -466,7 +466,10 @@ impl Core for GatewayCore {
                 LeaseRequirement::Reservation
             }
             // The watcher challenges a claim whose decision it cannot fetch.
-            Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
+            Ok(ToVenue::FetchDecisions { .. }) => LeaseRequirement::None,
+            Ok(ToVenue::Waivers(waivers)) if waivers.iter().all(Waiver::is_cancellation) => {
+                LeaseRequirement::None
+            }
             Err(_) if is_protective_submission(envelope) => LeaseRequirement::None,
             Err(_) if matches!(envelope.decode(), Ok(RegisterRequest::GetTime(_))) => LeaseRequirement::None,
             _ => LeaseRequirement::Quorum,

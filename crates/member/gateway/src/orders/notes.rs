@@ -131,7 +131,7 @@ impl Orders {
             Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals()));
         needs.iter().all(|need| {
             let amount = u128::from(need.amount).min(account.get_funds().allocator.get_total(&need.asset));
-            totals.iter().any(|(asset, total)| *asset == need.asset && total.value >= amount)
+            totals.iter().any(|(asset, total)| *asset == need.asset && total.value >= amount as i128)
         })
     }
 }

@@ -269,9 +269,11 @@ fn send_no_quote_after_the_reply_to_the_kill_switch() {
     for delay_ms in [0, 5, 30] {
         let mut fixture = Fixture::new_funded(11);
         let request_id = wait_for_request(&mut fixture, &create_order("a", MILLION, Mode::Proven));
-        let (member, prices) = (parse_member(BEST_DEALER), vec![fixture.get_bond().parse_price("99").unwrap()]);
+        let (member, prices) =
+            (parse_member(BEST_DEALER), vec![fixture.get_bond().parse_price("99").unwrap()]);
         fixture.simulation.conditions.sync_delay_ms = 100..=100;
-        let call_id = fixture.start_call(BEST_DEALER, Call::Quote { member, request_id, prices, lifetime_ms: None });
+        let call_id =
+            fixture.start_call(BEST_DEALER, Call::Quote { member, request_id, prices, lifetime_ms: None });
         fixture.run_for(delay_ms);
 
         set_kill_switch(&mut fixture, BEST_DEALER, true);

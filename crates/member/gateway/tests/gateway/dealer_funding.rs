@@ -42,8 +42,12 @@ pub fn record_messages(fixture: &mut Fixture) -> Recording {
         let (mut messages, peer) = (messages.borrow_mut(), envelope.peer);
         match envelope.decode() {
             _ if *sender != gateway => {}
-            Ok(ToVenue::Responses(items)) => messages.responses.extend(items.into_iter().map(|item| (peer, item.1))),
-            Ok(ToVenue::Fundings(items)) => messages.fundings.extend(items.into_iter().map(|item| (peer, item.2))),
+            Ok(ToVenue::Responses(items)) => {
+                messages.responses.extend(items.into_iter().map(|item| (peer, item.1)))
+            }
+            Ok(ToVenue::Fundings(items)) => {
+                messages.fundings.extend(items.into_iter().map(|item| (peer, item.2)))
+            }
             _ => {}
         }
         true
@@ -66,7 +70,8 @@ fn compute_digest(fixture: &Fixture, order: &Order) -> Digest {
 
 fn send_award(fixture: &mut Fixture, order: &Order, member: PublicKey, resent_quote: Option<Quote>) {
     let resent = resent_quote.map(|quote| Box::new((order.request.clone().into(), quote)));
-    let award = Award { order_digest: compute_digest(fixture, order), dealer: derive_test_key(DEALER), resent };
+    let award =
+        Award { order_digest: compute_digest(fixture, order), dealer: derive_test_key(DEALER), resent };
     send_to_dealer(fixture, member, &ToMember::Awards(vec![award]));
 }
 
@@ -163,17 +168,23 @@ fn write_checkpoint(fixture: &mut Fixture) {
     let first_entry = fixture.simulation.list_synced_entries(get_gateway(DEALER)).next().unwrap().to_vec();
     fixture.run_for(700);
     fixture.simulation.prune_log(get_gateway(DEALER));
-    assert!(fixture.simulation.list_synced_entries(get_gateway(DEALER)).next() != Some(&first_entry), "no checkpoint");
+    assert!(
+        fixture.simulation.list_synced_entries(get_gateway(DEALER)).next() != Some(&first_entry),
+        "no checkpoint"
+    );
 }
 
 fn count_requests(fixture: &Fixture, dealer: &str) -> usize {
-    let is_request = |event: &&MemberEvent| event.member.as_str() == dealer && matches!(event.kind, EventKind::Request(_));
+    let is_request =
+        |event: &&MemberEvent| event.member.as_str() == dealer && matches!(event.kind, EventKind::Request(_));
     fixture.events.iter().filter(is_request).count()
 }
 
 fn get_reserved_amount(fixture: &mut Fixture) -> u64 {
     let call = Call::GetBalances { member: parse_member(DEALER), min_height: 0 };
-    let Ok(Reply::Balances(balances)) = fixture.send_call(DEALER, call) else { panic!("the read has failed") };
+    let Ok(Reply::Balances(balances)) = fixture.send_call(DEALER, call) else {
+        panic!("the read has failed")
+    };
     balances.assets.iter().find(|balance| balance.asset.as_str() == BOND_ID).unwrap().reserved as u64
 }
 
@@ -297,7 +308,9 @@ fn fund_only_its_own_quote_from_a_resent_award_after_a_disk_loss() {
     fixture.run_for(100);
 
     let SentMessages { responses, fundings } = messages.take();
-    let [(_, QuoteFunding::Funded(funded))] = &fundings[..] else { panic!("unexpected fundings {fundings:?}") };
+    let [(_, QuoteFunding::Funded(funded))] = &fundings[..] else {
+        panic!("unexpected fundings {fundings:?}")
+    };
     assert_eq!(vireo_market::check_funded_quote(&order, &quote, funded), Ok(()));
     assert_eq!((responses[0].1.as_quote(), count_requests(&fixture, DEALER)), (Some(&quote), 1));
 }
@@ -366,12 +379,17 @@ fn pass_an_award_to_the_next_dealer_in_the_same_auction_once_the_best_has_sold_o
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 2]);
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION]));
 
-    ["a", "b"].into_iter().for_each(|order_id| _ = fixture.start_order(&create_order(order_id, MILLION, Mode::Proven)));
+    ["a", "b"]
+        .into_iter()
+        .for_each(|order_id| _ = fixture.start_order(&create_order(order_id, MILLION, Mode::Proven)));
 
     fixture.run_for(10_000);
     assert_eq!((fixture.count_trades(), fixture.count_refusals()), (2, 0));
     assert_eq!(DEALERS.map(|dealer| count_requests(&fixture, dealer)), [2, 2]);
-    assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Matched, QuoteState::Shortfall, QuoteState::Expired]);
+    assert_eq!(
+        fixture.list_quote_states(DEALER),
+        [QuoteState::Matched, QuoteState::Shortfall, QuoteState::Expired]
+    );
 }
 
 /// Returns whether a request is declined while the members with `indexes` report a trade of the remaining holding.
@@ -484,7 +502,10 @@ fn decline_a_client_everywhere_once_three_members_of_a_venue_are_excluded() {
     for (member_count, is_quote_expected) in [(2, true), (3, false)] {
         let (mut fixture, mut client, messages) = create_fixture();
         fixture.deposit_notes(DEALER, BOND_ID, &[MILLION; 3]);
-        client.provoke_exclusion(&mut fixture, &Vec::from_iter((0..member_count).map(|index| get_decision_node(0, index))));
+        client.provoke_exclusion(
+            &mut fixture,
+            &Vec::from_iter((0..member_count).map(|index| get_decision_node(0, index))),
+        );
         messages.take();
 
         let order = client.sign_order(&mut fixture, MILLION);
@@ -517,7 +538,8 @@ fn record_client_view(is_excluded: bool, price: &'static str) -> Vec<(Vec<u8>, u
 #[test]
 fn show_an_excluded_client_equal_views_for_two_prices() {
     for is_excluded in [true, false] {
-        let [within_limit, outside_limit] = ["99.5", "99.75"].map(|price| record_client_view(is_excluded, price));
+        let [within_limit, outside_limit] =
+            ["99.5", "99.75"].map(|price| record_client_view(is_excluded, price));
 
         assert_eq!(within_limit == outside_limit, is_excluded);
     }
@@ -550,8 +572,13 @@ fn trade_two_dealers_opposite_orders_on_single_notes() {
         fixture.deposit_notes(DEALERS[0], "USD", &[HOLDING]);
         fixture.deposit_notes(DEALERS[1], BOND_ID, &[HOLDING]);
 
-        for (member, dealer, side) in [(DEALERS[0], DEALERS[1], Side::Buy), (DEALERS[1], DEALERS[0], Side::Sell)] {
-            let mut order = NewOrder { dealers: vec![parse_member(dealer)], ..create_order(member, MILLION, Mode::Proven) };
+        for (member, dealer, side) in
+            [(DEALERS[0], DEALERS[1], Side::Buy), (DEALERS[1], DEALERS[0], Side::Sell)]
+        {
+            let mut order = NewOrder {
+                dealers: vec![parse_member(dealer)],
+                ..create_order(member, MILLION, Mode::Proven)
+            };
             order.lines[0].side = side;
             fixture.start_call(member, Call::SubmitOrder { member: parse_member(member), order });
         }

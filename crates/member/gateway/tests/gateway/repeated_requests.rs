@@ -5,10 +5,7 @@ use std::{cell::RefCell, rc::Rc};
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
 use vireo_market::{Order, RequestTerms, messages::ToMember};
-use vireo_protocol::{
-    Mode,
-    wire::Channel,
-};
+use vireo_protocol::{Mode, wire::Channel};
 use vireo_prover::testing::derive_test_keys;
 
 use crate::{dealer_funding::send_request, fixture::*, modified_gateway::FAULTY_CLIENT};
