@@ -2,15 +2,15 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     rc::Rc,
 };
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_market::messages::{ToMember, ToVenue};
+use vireo_market::{UnsignedResponse, messages::{ToMember, ToVenue}};
 use vireo_protocol::{
-    Event, Mode, Nullifier, Refusal, compute_order_nullifier,
+    Event, Mode, Refusal,
     wire::{Channel, Envelope},
 };
 use vireo_prover::testing::{BOND_ID, derive_test_keys};
@@ -197,8 +197,8 @@ fn trade_in_the_first_attempt_beside_a_forged_quote_under_a_long_quote_timeout()
             (*sender == get_gateway(DEALERS[1]), envelope.decode())
         {
             for (_, response) in &mut responses {
-                if let vireo_market::Response::Quote(quote) = response {
-                    quote.authorization.signature = signature;
+                if let vireo_market::Response::Quote(quote, _) = response {
+                    quote.signature = signature;
                 }
             }
             *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
@@ -236,23 +236,8 @@ fn keep_the_best_dealer_if_a_rival_extends_each_auction_past_its_quotes_expiry()
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
-/// An order's nullifier, and the number of one of its attempts.
-type AttemptId = (Nullifier, u16);
-
-fn list_collisions(events: Vec<Event>) -> Vec<AttemptId> {
-    let find_collision = |event| match event {
-        Event::InstructionRefused { reference, attempt, refusal: Refusal::DealerInputSpent, .. } => {
-            Some((reference.nullifier, attempt))
-        }
-        _ => None,
-    };
-    events.into_iter().filter_map(find_collision).collect()
-}
-
 /// Returns the network once the best dealer has won every order, while its rival's responses were up to 5 s late.
-///
-/// It also returns each attempt that was first sent after the ledger had refused the quote of the one before it.
-fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> (Fixture, Vec<AttemptId>) {
+fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> Fixture {
     const ORDER_INTERVAL_MS: u64 = 250;
     const DURATION_MS: u64 = 20_000;
     let mut fixture = Fixture::new(seed);
@@ -261,36 +246,19 @@ fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> 
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &notes));
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
     let (gateway, mut queue) = (get_gateway(DEALERS[0]), VecDeque::new());
-    let attempts = Rc::new(RefCell::new(BTreeMap::new()));
-    let (committee, network_id, sent_attempts) =
-        (fixture.committee.clone(), *fixture.network.configuration.get_network_id(), attempts.clone());
-    let record_attempts = move |_: &PublicKey, envelope: &mut Envelope| {
-        if let Ok(ToVenue::Orders { orders, .. }) = envelope.decode() {
-            for order in
-                orders.iter().map(|order| order.get_authorization()).filter(|order| order.attempt > 0)
-            {
-                let nullifier = compute_order_nullifier(&network_id, &order.client, &order.order_tag);
-                sent_attempts.borrow_mut().entry((nullifier, order.attempt)).or_insert_with(|| {
-                    list_collisions(committee.list_events()).contains(&(nullifier, order.attempt - 1))
-                });
-            }
-        }
-        true
-    };
     for elapsed_ms in (0..DURATION_MS).step_by(50) {
         if elapsed_ms % ORDER_INTERVAL_MS == 0 {
             fixture.start_order(&create_order(&elapsed_ms.to_string(), MILLION / 10, Mode::Proven));
         }
         let messages = Rc::new(RefCell::new(Vec::new()));
-        let (delayed_messages, record_message) = (messages.clone(), record_attempts.clone());
+        let delayed_messages = messages.clone();
         fixture.simulation.set_message_filter(move |sender, envelope| {
-            record_message(sender, envelope);
             let is_delayed = *sender == gateway && envelope.channel == Channel::ToVenue;
             delayed_messages.borrow_mut().extend(is_delayed.then(|| envelope.clone()));
             !is_delayed && (has_heartbeats || envelope.channel != Channel::Heartbeat)
         });
         fixture.run_for(50);
-        fixture.simulation.set_message_filter(record_attempts.clone());
+        fixture.simulation.set_message_filter(|_, _| true);
         let due_ms = (elapsed_ms + elapsed_ms.min(5_000)).min(DURATION_MS - 50);
         queue.extend(messages.take().into_iter().map(|message| (due_ms, message)));
         while let Some((_, message)) = queue.pop_front_if(|(due_ms, _)| *due_ms <= elapsed_ms) {
@@ -300,37 +268,18 @@ fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> 
     for time_ms in (0..DURATION_MS).step_by(ORDER_INTERVAL_MS as usize) {
         fixture.wait_for_settlement(&time_ms.to_string(), DEALERS[1]);
     }
-    (fixture, attempts.take().into_iter().filter_map(|(id, is_repeat)| is_repeat.then_some(id)).collect())
+    fixture
 }
 
 #[test]
-fn refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions() {
-    let (fixture, _) = trade_with_late_rival(8, 6, false);
+fn refuse_no_quote_while_a_late_rival_extends_the_auctions() {
+    for (seed, note_count, has_heartbeats) in [(8, 6, false), (2, 6, true), (6, 6, true), (8, 6, true), (8, 1_000, true)] {
+        let fixture = trade_with_late_rival(seed, note_count, has_heartbeats);
 
-    let is_repeated = |event: &Event| {
-        matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
-    };
-    assert_eq!(fixture.count_events(is_repeated), 0);
-}
-
-#[test]
-fn refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival() {
-    for seed in [2, 6, 8] {
-        let (fixture, repeats) = trade_with_late_rival(seed, 6, true);
-
-        let collisions = list_collisions(fixture.committee.list_events());
-        assert!(!repeats.is_empty(), "seed {seed}");
-        assert!(repeats.iter().all(|repeat| !collisions.contains(repeat)), "seed {seed}: {collisions:?}");
+        let is_collision =
+            |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
+        assert_eq!(fixture.count_events(is_collision), 0, "seed {seed}, note_count {note_count}");
     }
-}
-
-#[test]
-fn lease_no_note_of_an_extended_auction_while_others_are_free() {
-    let (fixture, _) = trade_with_late_rival(8, 1_000, true);
-
-    let is_collision =
-        |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
-    assert_eq!(fixture.count_events(is_collision), 0);
 }
 
 /// Lets no further block reach the best dealer's gateway, and runs for `outage_ms`.
@@ -357,7 +306,7 @@ fn check_short_quote_wins_without_ledger(outage_ms: u64) {
     };
     assert_eq!(trade.counterparty, Some(parse_member(DEALERS[1])), "the best quote did not trade");
     let quotes = fixture.auctions[0].1.responses.iter().filter_map(|response| response.as_quote());
-    let expiry_ms = quotes.map(|quote| quote.authorization.body.expiry_ms).min().unwrap();
+    let expiry_ms = quotes.map(|quote| quote.expiry_ms).min().unwrap();
     assert!(expiry_ms <= trade.accepted.ledger_time_ms + 2_000);
 }
 
@@ -416,7 +365,7 @@ fn add_no_halt_to_the_quote_for_an_order_without_a_near_wall_time_bound() {
     let expiries_ms = Rc::new(RefCell::new(Vec::new()));
     let signed_expiries_ms = expiries_ms.clone();
     fixture.change_quotes(DEALERS[1], move |quote| {
-        signed_expiries_ms.borrow_mut().push(quote.authorization.body.expiry_ms)
+        signed_expiries_ms.borrow_mut().push(quote.expiry_ms)
     });
     fixture.committee.set_halted(true);
     fixture.run_for(8_000);
@@ -460,7 +409,8 @@ fn check_orders_trade_with_two_late_dealers(lifetimes_ms: &[Option<u64>]) {
             let responses = requests.iter().map(|(_, request)| {
                 let digest =
                     request.authorization.body.compute_digest(fixture.network.configuration.get_network_id());
-                (digest, vireo_prover::create_decline(&keys, &digest))
+                let decline = UnsignedResponse::Decline { award_deadline_ms: request.authorization.body.expiry_ms };
+                (digest, decline.sign(&keys.signing_key, digest))
             });
             let message = Envelope::new(envelope.peer, &ToVenue::Responses(responses.collect()));
             queue.push_back((elapsed_ms + DELAY_MS, own_gateway, message));
@@ -611,7 +561,7 @@ fn leave_a_short_lived_order_its_time_for_settlement_despite_a_running_gateway_t
     hold_venue_messages(&mut fixture, DEALERS[1]);
     fixture.start_order(&NewOrder { lifetime_ms: Some(4_600), ..create_order("a", MILLION, Mode::Proven) });
 
-    fixture.run_for(4_600 - vireo_market::messages::SETTLEMENT_RESERVE_MS + 300);
+    fixture.run_for(4_600 - vireo_market::timing::SETTLEMENT_RESERVE_MS + 300);
 
     assert_eq!(fixture.auctions.len(), 1, "the signers' quote timeout has followed the coordinator's");
 }

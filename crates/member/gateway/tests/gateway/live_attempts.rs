@@ -30,10 +30,13 @@ fn keep_attempts(fixture: &mut Fixture) -> Rc<RefCell<Vec<KeptAttempt>>> {
     let kept_attempts = attempts.clone();
     fixture.simulation.set_message_filter(move |_, envelope| {
         let Ok(mut message) = envelope.decode::<ToVenue>() else { return true };
-        if let ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. } = &mut message {
-            kept_attempts.borrow_mut().extend(orders.drain(..).map(|order| (envelope.peer, order)));
-            *envelope = Envelope::new(envelope.peer, &message);
-        }
+        let orders = match &mut message {
+            ToVenue::Orders { orders, .. } => std::mem::take(orders),
+            ToVenue::Poll { overdue_orders, .. } => overdue_orders.drain(..).map(|(order, _)| order).collect(),
+            _ => return true,
+        };
+        kept_attempts.borrow_mut().extend(orders.into_iter().map(|order| (envelope.peer, order)));
+        *envelope = Envelope::new(envelope.peer, &message);
         true
     });
     attempts

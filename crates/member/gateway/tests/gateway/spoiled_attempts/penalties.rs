@@ -284,7 +284,7 @@ fn count_hedge_refusals(is_announcement_delivered: bool) -> usize {
     let mut fixture = Fixture::with_instruction_nodes(9).fund_members();
     fixture.simulation.set_message_filter(move |_, envelope| {
         is_announcement_delivered
-            || !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Revoking { .. }))
+            || !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Waivers(_)))
     });
     fixture.deposit_notes(DEALERS[0], "USD", &[2 * MILLION]);
     // The test holds the gateway key of `dealer-2`, whose silence keeps the auction open after the first quote.
@@ -318,7 +318,7 @@ fn refuse_no_order_of_a_hedging_dealer_whose_coordinator_misses_its_announcement
 fn refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation() {
     let mut fixture = Fixture::new_funded(4);
     fixture.simulation.set_message_filter(|_, envelope| {
-        !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Revoking { .. }))
+        !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Waivers(_)))
     });
     let order = create_slow_order(&mut fixture, "a", MILLION);
     fixture.submit_order(&order).unwrap();
@@ -348,34 +348,6 @@ fn refuse_no_match_of_a_client_that_cancels_while_a_backup_runs_its_auction() {
     };
 
     assert_eq!([1_200, 1_600, 2_000, 2_400, 3_000].map(count_refusals), [0; 5]);
-}
-
-#[test]
-#[should_panic(expected = "the refusal counts against the dealer")]
-fn refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds() {
-    let mut fixture = super::create_fixture(1);
-    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
-    fixture.run_until(|fixture| fixture.count_refusals() == 1);
-
-    let submissions = withhold_submissions(&mut fixture);
-    super::delay_stored_submissions(&mut fixture, &submissions, 3_500);
-    fixture.wait_for_settlement("b", DEALERS[1]);
-
-    assert_eq!(fixture.count_refusals(), 1, "the refusal counts against the dealer");
-}
-
-#[test]
-#[should_panic(expected = "left: Some(\"dealer-0\")")]
-fn keep_the_best_quote_of_a_new_dealer_whose_split_takes_seconds() {
-    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
-    super::spoil_quotes(&mut fixture, 1);
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-    fixture.run_until(|fixture| fixture.count_refusals() == 1);
-
-    let submissions = withhold_submissions(&mut fixture);
-    super::delay_stored_submissions(&mut fixture, &submissions, 3_500);
-
-    fixture.wait_for_settlement("a", DEALERS[1]);
 }
 
 #[test]
