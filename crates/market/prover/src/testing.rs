@@ -8,9 +8,9 @@ use std::{
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, MerkleTree, PublicKey, Secret, Signature, SigningKey, hash};
 use vireo_market::{
-    Asset, Auction, BondInstrument, Collar, CouponFrequency, DayCount, Instrument, InstrumentKind,
-    MARKET_VERSION, Market, MarketSpec, Member, MemberRole, Order, PRICE_SCALE, QuoteFunding, ReferenceData,
-    ReferencePrice, Response, UnsignedResponse,
+    Asset, Auction, BondInstrument, Collar, CouponFrequency, DayCount, FundedQuote, Instrument,
+    InstrumentKind, MARKET_VERSION, Market, MarketSpec, Member, MemberRole, Order, PRICE_SCALE, Quote,
+    QuoteFunding, ReferenceData, ReferencePrice, Response, UnsignedResponse, Waiver,
 };
 use vireo_protocol::{
     AssetId, CertifiedBlock, CertifiedHeader, ChangeAction, Configuration, Decision, DecisionCertificate,
@@ -169,6 +169,11 @@ pub fn create_quote(
     .sign(&keys.signing_key, order_digest)
 }
 
+/// Returns a decline that never expires.
+pub fn create_decline(keys: &AccountKeys, order_digest: &Digest) -> Response {
+    UnsignedResponse::Decline { award_deadline_ms: u64::MAX }.sign(&keys.signing_key, *order_digest)
+}
+
 /// Returns the answer to the award of the quote in `response`.
 pub fn create_quote_funding(
     keys: &AccountKeys,
@@ -195,6 +200,33 @@ pub fn create_funded_response(
     let response = create_quote(keys, order.1, prices, expiry_ms, rng);
     let funding = create_quote_funding(keys, order, &response, funding, rng);
     Response::Quote(response.as_quote().expect("the response is a quote").clone(), Some(funding))
+}
+
+/// Returns the quote of `dealer` in `auction`, and its funding.
+pub fn get_quote_mut<'a>(
+    auction: &'a mut Auction,
+    dealer: &str,
+) -> (&'a mut Quote, &'a mut Option<QuoteFunding>) {
+    match auction.responses.iter_mut().find(|response| *response.get_dealer() == derive_test_key(dealer)) {
+        Some(Response::Quote(quote, funding)) => (quote, funding),
+        _ => panic!("{dealer} has no quote"),
+    }
+}
+
+/// Changes the funded quote of `dealer` in `auction`, and signs it again.
+pub fn change_funded_quote(
+    auction: &mut Auction,
+    order_digest: &Digest,
+    dealer: &str,
+    change: impl FnOnce(&mut FundedQuote),
+) {
+    let Some(QuoteFunding::Funded(funded)) = get_quote_mut(auction, dealer).1 else {
+        panic!("{dealer} has no funded quote")
+    };
+    change(funded);
+    funded.authorization.body.terms_digest = funded.terms.compute_digest();
+    let digest = funded.authorization.body.compute_digest(order_digest);
+    funded.authorization.signature = derive_test_keys(dealer).signing_key.sign(&digest);
 }
 
 /// Every method panics on invalid arguments.
@@ -338,6 +370,28 @@ impl TestNetwork {
         let line = self.create_line(BOND_ID, Side::Buy, "1000000", Some("99.75"));
         let draft = self.create_order_draft(order_id, vec![line], 3);
         self.create_auction(draft, &[&["99.625"], &["99.515625"], &["99.875"]])
+    }
+
+    pub fn compute_order_digest(&self, order: &Order) -> Digest {
+        order.get_authorization().compute_digest(self.configuration.get_network_id())
+    }
+
+    /// Returns `auction` without the response of `dealer`, and with the waiver of `client-0` for it.
+    pub fn waive_dealer(&self, auction: &Auction, dealer: &str) -> Auction {
+        let (mut auction, dealer) = (auction.clone(), derive_test_key(dealer));
+        let dealers =
+            auction.waiver.map_or(0, |waiver| waiver.dealers) | auction.order.terms.get_dealer_mask(&dealer);
+        let order_digest = self.compute_order_digest(&auction.order);
+        auction.responses.retain(|response| *response.get_dealer() != dealer);
+        auction.waiver = Some(Waiver::sign(&derive_test_keys("client-0").signing_key, order_digest, dealers));
+        auction
+    }
+
+    /// Replaces the funding of the quote of `dealer` by its shortfall.
+    pub fn sign_shortfall(&self, auction: &mut Auction, dealer: &str) {
+        let order_digest = self.compute_order_digest(&auction.order);
+        *get_quote_mut(auction, dealer).1 =
+            Some(QuoteFunding::sign_shortfall(&derive_test_keys(dealer).signing_key, &order_digest));
     }
 
     pub fn certify_root(&self, venue: VenueId, root: Digest) -> DecisionCertificate {

@@ -1,10 +1,16 @@
 //! The auction rule, the verifier and the derived trade, from signed orders and quotes.
 
-use vireo_market::{Auction, Response, Unmatched, VerificationError, Verifier};
+use vireo_market::{
+    Auction, CANCELLATION_MASK, CompleteAuction, Equivocation, FundedQuote, NoWinner, Response, Unmatched,
+    UnsignedResponse, VerificationError, Verifier, Waiver,
+};
 use vireo_protocol::{Memo, Side};
 use vireo_prover::{
-    TradeMemo, create_decline, derive_trade,
-    testing::{BOND_ID, FX_ID, TestNetwork, derive_test_key, derive_test_keys},
+    TradeMemo, derive_trade,
+    testing::{
+        BOND_ID, FX_ID, TestNetwork, change_funded_quote, create_decline, derive_test_key, derive_test_keys,
+        get_quote_mut,
+    },
 };
 
 fn verify_auction(network: &mut TestNetwork, auction: &Auction) -> Result<(), VerificationError> {
@@ -42,7 +48,7 @@ fn trade_at_limit_but_not_one_tick_beyond() {
     let draft = network.create_order_draft("order", vec![line], 2);
     assert_winner(&network.create_auction(draft.clone(), &[&["99.5"], &["99.6"]]), "dealer-0", 1);
     let auction = network.create_auction(draft, &[&["99.50000001"], &["99.6"]]);
-    assert_eq!(derive_trade(&auction).err(), Some(Unmatched::NoTrade));
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Unmatched(Unmatched::NoTrade)));
 }
 
 #[test]
@@ -66,7 +72,7 @@ fn report_no_trade_when_inputs_fall_short() {
     let mut draft = network.create_order_draft("order", vec![line], 1);
     draft.funding = network.create_funding("client-0", vec![(usd, 10_799)]);
     let auction = network.create_auction(draft, &[&["1.08"]]);
-    assert_eq!(derive_trade(&auction).err(), Some(Unmatched::NoTrade));
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Unmatched(Unmatched::NoTrade)));
 }
 
 #[test]
@@ -107,17 +113,20 @@ fn refuse_auction_that_a_coordinator_has_altered() {
         (|auction| auction.responses.push(auction.responses[2].clone()), VerificationError::InvalidDealers),
         (
             |auction| {
-                let Response::Quote(quote) = &mut auction.responses[0] else { unreachable!() };
-                quote.terms.prices[0] -= 1;
+                get_quote_mut(auction, "dealer-0").0.prices[0] -= 1;
+                *get_quote_mut(auction, "dealer-0").1 = None;
             },
-            VerificationError::TermsMismatch,
+            VerificationError::InvalidSignature,
         ),
         (
             |auction| {
                 let forged = create_decline(&derive_test_keys("decision-0-0"), &Default::default());
                 let Response::Decline { signature, .. } = forged else { unreachable!() };
-                auction.responses[0] =
-                    Response::Decline { dealer: *auction.responses[0].get_dealer(), signature };
+                auction.responses[0] = Response::Decline {
+                    dealer: *auction.responses[0].get_dealer(),
+                    award_deadline_ms: u64::MAX,
+                    signature,
+                };
             },
             VerificationError::InvalidSignature,
         ),
@@ -188,4 +197,91 @@ fn derive_one_alias_for_all_attempts_at_an_order() {
     let key = derive_test_keys("dealer-0").viewing_key;
     assert_eq!(OrderAlias::derive(&key, &first), OrderAlias::derive(&key, &retry));
     assert_ne!(OrderAlias::derive(&key, &first), OrderAlias::derive(&key, &other));
+}
+
+#[test]
+fn require_a_response_or_the_clients_waiver_for_every_dealer() {
+    let mut network = TestNetwork::default();
+    let auction = network.create_bond_auction("order");
+    let waived = network.waive_dealer(&auction, "dealer-1");
+    verify_auction(&mut network, &waived).unwrap();
+    assert_winner(&waived, "dealer-0", 2);
+
+    let other_waiver = network.waive_dealer(&auction, "dealer-2").waiver;
+    for waiver in [None, other_waiver] {
+        assert_eq!(derive_trade(&Auction { waiver, ..waived.clone() }).err(), Some(NoWinner::Incomplete));
+    }
+    let widened = other_waiver.map(|waiver| Waiver { dealers: 0b111, ..waiver });
+    let other_auction = network.create_bond_auction("other");
+    for waiver in [widened, network.waive_dealer(&other_auction, "dealer-1").waiver] {
+        let result = verify_auction(&mut network, &Auction { waiver, ..waived.clone() });
+        assert_eq!(result, Err(VerificationError::InvalidSignature));
+    }
+}
+
+#[test]
+fn let_no_quote_win_under_a_cancellation() {
+    let mut network = TestNetwork::default();
+    let mut auction = network.create_bond_auction("order");
+    let order_digest = network.compute_order_digest(&auction.order);
+    auction.waiver =
+        Some(Waiver::sign(&derive_test_keys("client-0").signing_key, order_digest, CANCELLATION_MASK));
+
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Incomplete));
+    auction.responses.clear();
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Unmatched(Unmatched::Timeout)));
+}
+
+#[test]
+fn pass_over_the_best_quote_only_with_its_dealers_shortfall() {
+    let mut network = TestNetwork::default();
+    let mut auction = network.create_bond_auction("order");
+    *get_quote_mut(&mut auction, "dealer-1").1 = None;
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Unfunded));
+
+    network.sign_shortfall(&mut auction, "dealer-1");
+    verify_auction(&mut network, &auction).unwrap();
+    assert_winner(&auction, "dealer-0", 2);
+    assert!(CompleteAuction::new(&auction).unwrap().list_shortfalls().eq([derive_test_key("dealer-1")]));
+    let ranked_prices = auction.select_winner().unwrap().list_ranked_prices();
+    assert!(ranked_prices.iter().map(|quote| quote.dealer).eq([derive_test_key("dealer-0")]));
+
+    network.sign_shortfall(&mut auction, "dealer-0");
+    assert_eq!(derive_trade(&auction).err(), Some(NoWinner::Unmatched(Unmatched::NoTrade)));
+    *get_quote_mut(&mut auction, "dealer-1").1 = get_quote_mut(&mut auction, "dealer-0").1.clone();
+    assert_eq!(verify_auction(&mut network, &auction), Err(VerificationError::InvalidSignature));
+}
+
+#[test]
+fn refuse_a_funding_on_other_terms_than_its_quote() {
+    let mut network = TestNetwork::default();
+    let auction = network.create_bond_auction("order");
+    let order_digest = network.compute_order_digest(&auction.order);
+    let changes: [fn(&mut FundedQuote); 4] = [
+        |funded| funded.terms.prices[0] += 1,
+        |funded| funded.authorization.body.expiry_ms -= 1,
+        |funded| funded.authorization.body.max_wall_time_ms = Some(1),
+        |funded| funded.authorization.body.dealer = derive_test_key("dealer-0"),
+    ];
+    for change in changes {
+        let mut changed = auction.clone();
+        change_funded_quote(&mut changed, &order_digest, "dealer-1", change);
+        assert_eq!(verify_auction(&mut network, &changed), Err(VerificationError::FundingMismatch));
+    }
+}
+
+#[test]
+fn prove_an_equivocation_only_with_two_different_signed_responses() {
+    let mut network = TestNetwork::default();
+    let auction = network.create_bond_auction("order");
+    let (order_digest, keys) = (network.compute_order_digest(&auction.order), derive_test_keys("dealer-1"));
+    let quote = auction.find_response(&keys.get_account()).unwrap();
+    let prove = |other: &Response| Equivocation::from_responses(order_digest, [quote, other]);
+
+    let proof = prove(&create_decline(&keys, &order_digest)).unwrap();
+    assert!(proof.is_valid());
+    assert!(prove(&UnsignedResponse::Timeout.sign(&keys.signing_key, order_digest)).unwrap().is_valid());
+    assert!(!Equivocation { responses: [proof.responses[0]; 2], ..proof }.is_valid());
+    assert!(!prove(&create_decline(&keys, &Default::default())).unwrap().is_valid());
+    assert_eq!(prove(&Response::Quote(quote.as_quote().unwrap().clone(), None)), None);
 }

@@ -28,9 +28,8 @@ fn select_the_best_rate_and_refuse_a_price_between_rates() {
     verifier.add_auction(&auction, 0).unwrap();
 
     let mut auction = auction.clone();
-    let Response::Quote(quote) = &mut auction.responses[0] else { unreachable!() };
-    quote.terms.prices[0] -= 3;
-    quote.authorization.body.terms_digest = quote.terms.compute_digest();
+    let Response::Quote(quote, _) = &mut auction.responses[0] else { unreachable!() };
+    quote.prices[0] -= 3;
     assert_eq!(verifier.add_auction(&auction, 0), Err(VerificationError::InvalidPrice));
 
     let suspension = create_update(MarketChange::SuspendInstrument(FX_ID.parse().unwrap()));

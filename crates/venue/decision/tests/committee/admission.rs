@@ -1,23 +1,15 @@
 //! Invalid input and overload.
 
-use std::{cell::Cell, rc::Rc};
-
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_decision::peer::PeerMessage;
 use vireo_market::{
-    Auction, Quote, Response,
-    messages::{OrderRefusal, RepeatCause, ToMember, ToVenue},
+    Response,
+    messages::{OrderRefusal, ToVenue},
 };
 use vireo_protocol::{Side, wire::Envelope};
-use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
+use vireo_prover::testing::{BOND_ID, change_funded_quote, get_quote_mut};
 
 use crate::fixture::*;
-
-fn get_quote_mut<'a>(auction: &'a mut Auction, dealer: &str) -> &'a mut Quote {
-    let index = auction.order.terms.dealers.binary_search(&derive_test_key(dealer)).unwrap();
-    let Response::Quote(quote) = &mut auction.responses[index] else { panic!("{dealer} has declined") };
-    quote
-}
 
 #[test]
 fn refuse_invalid_orders_without_delaying_their_batch() {
@@ -38,7 +30,8 @@ fn refuse_invalid_orders_without_delaying_their_batch() {
     let get_latency_ms = |order_digest| fixture.orders[order_digest].latency_ms;
     assert!(get_latency_ms(&invalid_digests[0]) >= Some(600));
     assert!(invalid_digests[1..].iter().all(|order_digest| get_latency_ms(order_digest) <= Some(150)));
-    assert!(valid_digests.iter().all(|order_digest| fixture.orders[order_digest].latency_ms <= Some(150)));
+    let latencies_ms = Vec::from_iter(valid_digests.iter().map(get_latency_ms));
+    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= Some(150)), "{latencies_ms:?}");
     for order_digest in invalid_digests {
         assert!(matches!(fixture.orders[&order_digest].refusal, Some(OrderRefusal::Invalid { .. })));
     }
@@ -48,34 +41,25 @@ fn refuse_invalid_orders_without_delaying_their_batch() {
 #[test]
 fn treat_a_dealer_with_an_invalid_quote_as_silent() {
     let mut fixture = Fixture::new(2);
+    fixture.is_waiving = true;
     let mut auctions: Vec<_> = (0..2).map(|_| fixture.create_auction()).collect();
-    get_quote_mut(&mut auctions[0], "dealer-1").authorization.signature.0[0] ^= 1;
-    get_quote_mut(&mut auctions[1], "dealer-1").terms.prices[0] -= 1;
+    get_quote_mut(&mut auctions[0], "dealer-1").0.signature.0[0] ^= 1;
+    get_quote_mut(&mut auctions[1], "dealer-1").0.prices[0] = 0;
     let order_digests: Vec<_> =
         auctions.iter().map(|auction| fixture.submit_order(auction, PROMPT_DEALERS)).collect();
     let valid_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.wait_for_outcomes(1_150);
+    fixture.wait_for_outcomes(1_350);
 
-    for (order_digest, auction) in order_digests.into_iter().zip(&auctions) {
-        fixture.assert_decided_as(order_digest, &omit_response(auction, "dealer-1"));
-    }
+    order_digests
+        .into_iter()
+        .for_each(|order_digest| fixture.assert_decided_without(order_digest, "dealer-1"));
     assert!(fixture.orders[&valid_digest].latency_ms < Some(150));
-}
-
-/// Gives the dealer's quote a funding total that its notes do not open to, under a valid signature.
-fn inflate_funding(fixture: &Fixture, auction: &mut Auction, dealer: &str) {
-    let order_digest =
-        auction.order.get_authorization().compute_digest(fixture.network.configuration.get_network_id());
-    let Quote { authorization, terms } = get_quote_mut(auction, dealer);
-    terms.funding[0].value += 1;
-    authorization.body.terms_digest = terms.compute_digest();
-    authorization.signature =
-        derive_test_keys(dealer).signing_key.sign(&authorization.body.compute_digest(&order_digest));
 }
 
 #[test]
 fn never_let_a_quote_with_false_funding_win() {
     let mut fixture = Fixture::new(6);
+    fixture.is_waiving = true;
     // In order of price, the dealers are 1, 0 and 2.
     for (false_dealers, omitted_count) in
         [(&["dealer-0"][..], 0), (&["dealer-1"], 1), (&["dealer-1", "dealer-0"], 2)]
@@ -84,13 +68,18 @@ fn never_let_a_quote_with_false_funding_win() {
         let line = fixture.network.create_line(BOND_ID, Side::Buy, "1000000", Some("100"));
         let draft = fixture.network.create_order_draft(&order_id, vec![line], 3);
         let mut auction = fixture.network.create_auction(draft, &[&["99.5"], &["99.25"], &["99.75"]]);
-        false_dealers.iter().for_each(|dealer| inflate_funding(&fixture, &mut auction, dealer));
+        let order_digest = fixture.network.compute_order_digest(&auction.order);
+        for dealer in false_dealers {
+            change_funded_quote(&mut auction, &order_digest, dealer, |funded| {
+                funded.terms.funding[0].value += 1
+            });
+        }
         let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
         fixture.wait_for_outcomes(2_500);
 
         let expected = false_dealers[..omitted_count]
             .iter()
-            .fold(auction, |auction, dealer| omit_response(&auction, dealer));
+            .fold(auction, |auction, dealer| fixture.network.waive_dealer(&auction, dealer));
         fixture.assert_decided_as(order_digest, &expected);
     }
 }
@@ -105,13 +94,13 @@ fn ignore_orders_and_responses_from_another_gateway() {
 
     let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
     fixture.run_for(10);
-    let mut forged_quote = get_quote_mut(&mut auction.clone(), "dealer-1").clone();
-    forged_quote.authorization.signature.0[0] ^= 1;
+    let mut forged_quote = get_quote_mut(&mut auction.clone(), "dealer-1").0.clone();
+    forged_quote.signature.0[0] ^= 1;
     for sender in [other_key, get_gateway_key("dealer-0"), get_member_key(6)] {
         fixture.send(
             sender,
             0,
-            &ToVenue::Responses(vec![(order_digest, Response::Quote(forged_quote.clone()))]),
+            &ToVenue::Responses(vec![(order_digest, Response::Quote(forged_quote.clone(), None))]),
         );
     }
     fixture.wait_for_outcomes(100);
@@ -200,50 +189,4 @@ fn refuse_promptly_under_overload_if_a_gateway_ignores_its_credit() {
     for order in refused {
         assert!(matches!(order.refusal, Some(OrderRefusal::Busy { .. })) && order.latency_ms < Some(10));
     }
-}
-
-#[test]
-fn ignore_a_quote_that_a_gateway_sends_for_imminent_deadlines_only() {
-    let mut fixture = Fixture::new(1);
-    let auction = fixture.create_auction();
-    // The best dealer, `dealer-1`, sends nothing else.
-    let order_digest = fixture.submit_order(&auction, &[10, DEAD_GATEWAY_MS, 20]);
-    let repeating = ToVenue::Repeating { order_digest, cause: RepeatCause::ImminentDeadline };
-    (0..7).for_each(|member| fixture.send(get_gateway_key("client-0"), member, &repeating));
-    fixture.run_for(100);
-
-    let quote = Response::Quote(get_quote_mut(&mut auction.clone(), "dealer-1").clone());
-    fixture.send(get_gateway_key("dealer-1"), 0, &ToVenue::Withheld(vec![(order_digest, quote)]));
-    fixture.wait_for_outcomes(5_000);
-
-    fixture.assert_decided_as(order_digest, &omit_response(&auction, "dealer-1"));
-}
-
-#[test]
-#[should_panic(expected = "the repeated requests show the urgency")]
-fn ask_a_withholding_gateway_equally_often_whatever_the_deadline() {
-    let [urgent_count, other_count] =
-        [RepeatCause::ImminentDeadline, RepeatCause::NearDeadline].map(|cause| {
-            let (mut fixture, gateway) = (Fixture::new(1), get_gateway_key("dealer-1"));
-            let request_count = Rc::new(Cell::new(0));
-            let counter = request_count.clone();
-            fixture.set_tamper(move |_, envelope| {
-                let is_request =
-                    envelope.peer == gateway && matches!(envelope.decode(), Ok(ToMember::Requests(_)));
-                counter.set(counter.get() + usize::from(is_request));
-                true
-            });
-            let order_digest = fixture.submit_bond_order(&[10, DEAD_GATEWAY_MS, 20]);
-            let repeating = ToVenue::Repeating { order_digest, cause };
-            (0..7).for_each(|member| fixture.send(get_gateway_key("client-0"), member, &repeating));
-            fixture.run_for(100);
-
-            let timeout =
-                vireo_prover::create_timeouts(&[(&derive_test_keys("dealer-1"), order_digest)]).remove(0);
-            fixture.send(gateway, 0, &ToVenue::Withheld(vec![(order_digest, timeout)]));
-            fixture.wait_for_outcomes(5_000);
-            request_count.get()
-        });
-
-    assert_eq!(urgent_count, other_count, "the repeated requests show the urgency");
 }

@@ -1,7 +1,5 @@
 //! Auctions without faults.
 
-use std::collections::BTreeSet;
-
 use vireo_crypto::PublicKey;
 use vireo_decision::peer::PeerMessage;
 use vireo_market::{
@@ -10,8 +8,8 @@ use vireo_market::{
 };
 use vireo_protocol::{Side, limits::MAX_PROVED_VALUES};
 use vireo_prover::{
-    create_decline, derive_trade,
-    testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys},
+    derive_trade,
+    testing::{BOND_ID, FX_ID, create_decline, derive_test_key, derive_test_keys},
 };
 
 use crate::fixture::*;
@@ -42,7 +40,8 @@ fn certify_the_best_quote_and_tell_each_party_only_its_part() {
     );
     assert_eq!((notice.winner, winner_notice.winner), (None, Some(derive_test_key("dealer-1"))));
     assert!(winner_notice.sealed_quotes.0.is_empty());
-    assert_eq!(BTreeSet::from_iter(order.lost_dealers.clone()), derive_dealer_keys([0, 2]).into());
+    assert!(order.awards.iter().map(|award| award.dealer).eq(derive_dealer_keys([1])));
+    assert_eq!((order.win_count, order.reports.len()), (5, 0));
     assert_eq!(fixture.count_peer_messages(|message| matches!(message, PeerMessage::Proposal { .. })), 4);
 }
 
@@ -105,7 +104,7 @@ fn send_five_no_match_reasons_when_no_quote_is_within_the_limit() {
     let order = &fixture.orders[&order_digest];
     assert!(order.latency_ms >= Some(600));
     assert_eq!(order.no_match_reasons.values().cloned().collect::<Vec<_>>(), vec![Unmatched::NoTrade; 5]);
-    assert_eq!(order.lost_dealers, derive_dealer_keys([0; 5]));
+    assert!(order.awards.is_empty());
     assert!(fixture.certified_batches.is_empty());
 }
 
@@ -120,7 +119,7 @@ fn close_at_once_when_a_dealer_declines() {
     fixture.submit_order(&auction, PROMPT_DEALERS);
     fixture.wait_for_outcomes(100);
 
-    fixture.assert_decided_as(order_digest, &omit_response(&auction, "dealer-1"));
+    fixture.assert_decided_without(order_digest, "dealer-1");
 }
 
 #[test]
@@ -138,7 +137,7 @@ fn wait_for_slow_dealers_without_a_takeover() {
 
     slow_digests.into_iter().for_each(|order_digest| fixture.assert_best_quote_won(order_digest));
     let late_order = &fixture.orders[&late_digest];
-    fixture.assert_decided_as(late_digest, &omit_response(&late_order.auction, "dealer-1"));
+    fixture.assert_decided_without(late_digest, "dealer-1");
     assert!(late_order.latency_ms >= Some(1_000));
     let auctions = fixture.certified_batches.iter().flat_map(|batch| &batch.auctions);
     let timeouts = auctions.flat_map(|auction| &auction.responses).filter(|response| response.is_timeout());

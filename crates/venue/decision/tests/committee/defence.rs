@@ -14,6 +14,10 @@ fn count_events(fixture: &Fixture, is_counted: impl Fn(&Event) -> bool) -> usize
 /// Certifies an order, and puts its claim on the ledger as the instruction quorum would.
 fn create_claim(fixture: &mut Fixture) {
     fixture.submit_bond_order(PROMPT_DEALERS);
+    submit_claim(fixture);
+}
+
+fn submit_claim(fixture: &mut Fixture) {
     fixture.wait_for_outcomes(100);
     for deposit in std::mem::take(&mut fixture.network.deposits) {
         assert_eq!(fixture.ledger.submit(&Submission::Payment(deposit)), SubmitStatus::Stored);
@@ -106,6 +110,19 @@ fn defend_a_late_challenge_after_a_restart_and_then_prune_everything() {
         let core = fixture.simulation.get_core(*member);
         assert_eq!((core.get_auction_count(), core.get_trade_count()), (0, 0));
     }
+}
+
+#[test]
+fn defend_a_claim_that_follows_a_shortfall() {
+    let mut fixture = Fixture::new(6);
+    let mut auction = fixture.create_auction();
+    fixture.network.sign_shortfall(&mut auction, "dealer-1");
+    let order_digest = fixture.submit_order(&auction, PROMPT_DEALERS);
+    submit_claim(&mut fixture);
+    fixture.assert_decided_without(order_digest, "dealer-1");
+
+    challenge_claim(&mut fixture);
+    assert_claim_is_defended(&mut fixture);
 }
 
 #[test]

@@ -1,30 +1,15 @@
 //! Two members that are paused, killed or lying.
 
-use vireo_crypto::{Digest, SigningKey};
-use vireo_decision::peer::{PeerMessage, Proposal, RejectReason};
-use vireo_market::{Response, messages::ToMember};
+use vireo_crypto::SigningKey;
+use vireo_decision::peer::{PeerMessage, Proposal};
+use vireo_market::messages::ToMember;
 use vireo_protocol::{
     DecisionCertificate,
     wire::{Channel, Envelope},
 };
-use vireo_prover::testing::{derive_test_key, derive_test_secret};
+use vireo_prover::testing::{derive_test_secret, get_quote_mut};
 
 use crate::fixture::*;
-
-fn count_endorsements(fixture: &Fixture, expected_id: u64) -> usize {
-    fixture.count_peer_messages(
-        |message| matches!(message, PeerMessage::Endorsement { batch_id, .. } if *batch_id == expected_id),
-    )
-}
-
-fn list_rejections(fixture: &Fixture) -> Vec<(Digest, RejectReason)> {
-    let messages = fixture.list_peer_messages();
-    let refusals = messages.iter().filter_map(|(.., message)| match message {
-        PeerMessage::Refusal { rejections, .. } => Some(rejections.clone()),
-        _ => None,
-    });
-    refusals.flatten().collect()
-}
 
 #[test]
 fn take_over_wherever_the_coordinator_and_its_successor_stop() {
@@ -76,44 +61,28 @@ fn certify_nothing_with_three_members_down() {
 }
 
 #[test]
-fn refuse_a_timeout_that_hides_the_best_quote() {
+fn refuse_an_auction_that_omits_or_passes_over_the_best_quote() {
     let mut fixture = Fixture::new(3);
     fixture.silence_member(0);
     let (auction, other_auction) = (fixture.create_auction(), fixture.create_auction());
     let order_digest = fixture.script_dealers(&auction, PROMPT_DEALERS);
-    fixture.forge_proposal(0, 1, &[omit_response(&auction, "dealer-1"), other_auction]);
-    fixture.run_for(3_000);
+    let mut unfunded = auction.clone();
+    *get_quote_mut(&mut unfunded, "dealer-1").1 = None;
+    let mut forged_waiver = fixture.network.waive_dealer(&auction, "dealer-1");
+    forged_waiver.waiver.as_mut().unwrap().signature.0[0] ^= 1;
+    let cancelled = vireo_market::Auction {
+        waiver: Some(sign_waiver(order_digest, vireo_market::CANCELLATION_MASK)),
+        ..omit_response(&auction, "dealer-1")
+    };
 
-    assert_eq!(count_endorsements(&fixture, 1), 0);
-    let hidden_response =
-        auction.responses.iter().find(|response| *response.get_dealer() == derive_test_key("dealer-1"));
-    let expected = (order_digest, RejectReason::Omitted(vec![hidden_response.unwrap().clone()]));
-    let rejections = list_rejections(&fixture);
-    assert_eq!(rejections.iter().filter(|reject_reason| **reject_reason == expected).count(), 6);
-    assert!(rejections.iter().all(|(digest, _)| *digest == order_digest));
-}
-
-#[test]
-fn sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk() {
-    let mut fixture = Fixture::new(4);
-    fixture.silence_member(0);
-    let auction = fixture.create_auction();
-    fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
-    let proposed = [omit_response(&auction, "dealer-1")];
-    fixture.forge_proposal(0, 1, &proposed);
-    // The order's lifetime allows an extension of 1 s, and of one step at the member that restarts.
-    fixture.run_for(1_700);
-    fixture.simulation.wipe_node(get_member_key(1));
-    fixture.simulation.restart_node(get_member_key(1));
-    fixture.run_for(50);
-    fixture.forge_proposal(0, 1, &proposed);
-
-    fixture.run_for(250);
-    assert_eq!(count_endorsements(&fixture, 1), 0);
-    fixture.run_for(850);
-    assert_eq!(count_endorsements(&fixture, 1), 5);
-    fixture.run_for(50);
-    assert_eq!(count_endorsements(&fixture, 1), 6);
+    for (batch_id, forged) in
+        (0..).zip([omit_response(&auction, "dealer-1"), unfunded, forged_waiver, cancelled])
+    {
+        fixture.forge_proposal(0, batch_id, &[forged, other_auction.clone()]);
+        fixture.run_for(100);
+        assert_eq!(fixture.count_endorsements(batch_id), 0);
+    }
+    assert_eq!(fixture.list_rejections(), [order_digest; 4 * 6]);
 }
 
 #[test]
@@ -122,15 +91,14 @@ fn refuse_only_the_invalid_auction_of_a_proposal() {
         let mut fixture = Fixture::new(5);
         fixture.silence_member(0);
         let mut auctions: Vec<_> = (0..5).map(|_| fixture.create_auction()).collect();
-        let Response::Quote(quote) = &mut auctions[3].responses[0] else { panic!("every dealer quotes") };
-        quote.authorization.signature.0[0] ^= 1;
+        get_quote_mut(&mut auctions[3], "dealer-0").0.signature.0[0] ^= 1;
         let order_digest = fixture.script_dealers(&auctions[3], PROMPT_DEALERS);
         let proposal = PeerMessage::Proposal(Proposal { is_verified, ..create_proposal(1, &auctions) });
         (1..7).for_each(|member| fixture.send(get_member_key(0), member, &proposal));
         fixture.run_for(100);
 
-        assert_eq!(count_endorsements(&fixture, 1), 0);
-        assert_eq!(list_rejections(&fixture), vec![(order_digest, RejectReason::Invalid); 6]);
+        assert_eq!(fixture.count_endorsements(1), 0);
+        assert_eq!(fixture.list_rejections(), [order_digest; 6]);
     }
 }
 
@@ -141,36 +109,15 @@ fn include_a_quote_that_only_other_members_received() {
     fixture.set_tamper(move |sender, envelope| *sender != dealer_gateway || envelope.peer != coordinator);
     let order_digest = fixture.submit_bond_order(&[10, 990, 20]);
     let silent_digest = fixture.submit_bond_order(&[10, SILENT_MS, 20]);
-    fixture.wait_for_outcomes(1_150);
+    // The client's gateway has all members coordinate an order whose dealer is reported.
+    fixture.run_until(1_300, |fixture| !fixture.orders[&order_digest].reports.is_empty());
+    for digest in [order_digest, silent_digest] {
+        fixture.link.probe_order(fixture.simulation.get_time_ms(), digest, false);
+    }
+    fixture.wait_for_outcomes(100);
 
     fixture.assert_best_quote_won(order_digest);
-    fixture.assert_decided_as(
-        silent_digest,
-        &omit_response(&fixture.orders[&silent_digest].auction, "dealer-1"),
-    );
-}
-
-#[test]
-fn certify_other_auctions_while_members_wait_for_an_unwatched_one() {
-    let mut fixture = Fixture::new(7);
-    // This lifetime allows an extension of one step. The coordinator also waits for its signers' quote timeout.
-    fixture.network.expiry_ms = fixture.simulation.get_time_ms() + 4_000;
-    let auction = fixture.network.create_bond_auction("unwatched");
-    let unwatched_digest = fixture.script_dealers(&auction, &[10, DEAD_GATEWAY_MS, 20]);
-    let message =
-        vireo_market::messages::ToVenue::Orders { round: 0, orders: vec![auction.order.clone().into()] };
-    fixture.set_tamper(|_, envelope| !matches!(envelope.decode(), Ok(PeerMessage::Watch(_))));
-    fixture.send(get_gateway_key("client-0"), 0, &message);
-    fixture.run_for(1_940);
-    fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.run_for(30);
-    let prompt_digest = fixture.submit_bond_order(PROMPT_DEALERS);
-    fixture.wait_for_outcomes(1_300);
-
-    assert!(list_rejections(&fixture).contains(&(unwatched_digest, RejectReason::Early)));
-    assert!(fixture.orders[&prompt_digest].latency_ms < Some(150));
-    fixture.assert_decided_as(unwatched_digest, &omit_response(&auction, "dealer-1"));
-    assert!(fixture.orders[&unwatched_digest].late_dealers.contains(&derive_test_key("dealer-1")));
+    fixture.assert_decided_without(silent_digest, "dealer-1");
 }
 
 #[test]
@@ -183,7 +130,7 @@ fn certify_despite_false_rejections_and_invalid_signatures() {
         if let Ok(PeerMessage::Endorsement { batch_id, revision, mut signature }) = envelope.decode() {
             signature.0[0] ^= 1;
             let lies = [
-                PeerMessage::Refusal { batch_id, rejections: vec![(order_digest, RejectReason::Decided)] },
+                PeerMessage::Refusal { batch_id, order_digests: vec![order_digest] },
                 PeerMessage::Endorsement { batch_id, revision, signature },
             ];
             if let Some(index) = faulty_keys.iter().position(|key| key == sender) {
@@ -196,7 +143,7 @@ fn certify_despite_false_rejections_and_invalid_signatures() {
     fixture.assert_best_quote_won(order_digest);
 }
 
-/// The two faulty nodes claim progress or a conclusion, and propose a timeout without the best quote, every `interval_ms`.
+/// The two faulty nodes claim progress or a conclusion, and propose an auction without the best quote, every `interval_ms`.
 fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) -> u64 {
     let mut fixture = Fixture::new(interval_ms);
     (0..2).for_each(|member| fixture.silence_member(member));
@@ -206,7 +153,6 @@ fn measure_takeover_despite_lies(interval_ms: u64, is_conclusion_claimed: bool) 
     let certificate =
         DecisionCertificate { venue: 0, revision: 0, root: order_digest, signatures: vec![(0, signature)] };
     let mut lies = vec![
-        PeerMessage::Watch(vec![(auction.order.clone(), u64::MAX)]),
         PeerMessage::FetchCertificate { root: order_digest },
         PeerMessage::RootSignature { root: order_digest, revision: 0, signature },
         PeerMessage::Proposal(create_proposal(1, &[omit_response(&auction, "dealer-1")])),

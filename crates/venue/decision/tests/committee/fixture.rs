@@ -13,8 +13,8 @@ use vireo_decision::{
     peer::{PeerMessage, Proposal},
 };
 use vireo_market::{
-    Auction, Order, Unmatched,
-    messages::{OrderRefusal, SealedNotice, ToMember, ToVenue},
+    Auction, DealerMask, Equivocation, Order, Response, Unmatched, UnsignedResponse, Waiver,
+    messages::{Award, OrderRefusal, OverdueReport, SealedNotice, SilentDealer, ToMember, ToVenue},
 };
 use vireo_mock_settlement::MemoryCommittee;
 use vireo_protocol::{
@@ -23,7 +23,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Message},
 };
 use vireo_prover::{
-    CertifiedBatch, SealedBatch, create_timeouts, derive_trade,
+    CertifiedBatch, SealedBatch, derive_trade,
     testing::{
         DEALER_COUNT, ProposedAuctions, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys,
         derive_test_secret,
@@ -69,6 +69,10 @@ pub fn create_proposal(batch_id: u64, auctions: &[Auction]) -> Proposal {
     }
 }
 
+pub fn sign_waiver(order_digest: Digest, dealers: DealerMask) -> Waiver {
+    Waiver::sign(&derive_test_keys("client-0").signing_key, order_digest, dealers)
+}
+
 pub fn derive_decision(auction: &Auction) -> Decision {
     derive_trade(auction).expect("the auction matches").decision
 }
@@ -90,8 +94,17 @@ pub struct ScriptedOrder {
     pub winner_notice: Option<SealedNotice>,
     pub no_match_reasons: BTreeMap<PublicKey, Unmatched>,
     pub refusal: Option<OrderRefusal>,
-    pub lost_dealers: Vec<PublicKey>,
-    pub late_dealers: Vec<PublicKey>,
+    /// The time that each dealer takes to send the funding that `auction` holds for it. Without one it sends nothing.
+    pub funding_delay_ms: u64,
+    /// (due time, dealer, member) for each award that is not answered yet.
+    open_awards: Vec<(u64, PublicKey, PublicKey)>,
+    pub awards: Vec<Award>,
+    /// Each with the time from sending the order.
+    pub reports: Vec<(u64, OverdueReport)>,
+    pub shortfall_dealers: Vec<PublicKey>,
+    pub equivocations: Vec<Equivocation>,
+    pub win_count: usize,
+    waived_dealers: DealerMask,
     /// The time from sending the order to its outcome.
     pub latency_ms: Option<u64>,
 }
@@ -114,6 +127,10 @@ pub struct Fixture {
     pub orders: BTreeMap<Digest, ScriptedOrder>,
     /// What has reached the first instruction node.
     pub certified_batches: Vec<ReceivedBatch>,
+    /// Whether the client waives each dealer as soon as a member reports it.
+    pub is_waiving: bool,
+    /// By member, its latest answer to a poll.
+    pub silent_dealers: BTreeMap<usize, Vec<SilentDealer>>,
     proposed_auctions: ProposedAuctions,
     /// Every message between members, as (sender, recipient, message).
     peer_messages: Rc<RefCell<Vec<(PublicKey, PublicKey, PeerMessage)>>>,
@@ -185,6 +202,8 @@ impl Fixture {
             link: VenueLink::new(0),
             orders: BTreeMap::new(),
             certified_batches: Vec::new(),
+            is_waiving: false,
+            silent_dealers: BTreeMap::new(),
             proposed_auctions: ProposedAuctions::default(),
             peer_messages,
             tamper,
@@ -220,6 +239,22 @@ impl Fixture {
         self.list_peer_messages().iter().filter(|(.., message)| is_counted(message)).count()
     }
 
+    pub fn count_endorsements(&self, expected_id: u64) -> usize {
+        self.count_peer_messages(
+            |message| matches!(message, PeerMessage::Endorsement { batch_id, .. } if *batch_id == expected_id),
+        )
+    }
+
+    /// Returns the order digests of all refusals between members.
+    pub fn list_rejections(&self) -> Vec<Digest> {
+        let messages = self.list_peer_messages();
+        let refusals = messages.iter().filter_map(|(.., message)| match message {
+            PeerMessage::Refusal { order_digests, .. } => Some(order_digests.clone()),
+            _ => None,
+        });
+        refusals.flatten().collect()
+    }
+
     /// Gives the next orders and quotes a realistic expiry, and returns a fresh order id.
     pub fn prepare_order(&mut self) -> String {
         self.network.expiry_ms = self.simulation.get_time_ms() + ORDER_LIFETIME_MS;
@@ -246,8 +281,7 @@ impl Fixture {
 
     /// Makes the dealers answer requests for `auction`, whose client sends nothing.
     pub fn script_dealers(&mut self, auction: &Auction, think_times_ms: &[u64]) -> Digest {
-        let order_digest =
-            auction.order.get_authorization().compute_digest(self.network.configuration.get_network_id());
+        let order_digest = self.network.compute_order_digest(&auction.order);
         let dealers = (0..).map(|index| derive_test_key(&format!("dealer-{index}")));
         let order = ScriptedOrder {
             auction: auction.clone(),
@@ -261,8 +295,14 @@ impl Fixture {
             winner_notice: None,
             no_match_reasons: BTreeMap::new(),
             refusal: None,
-            lost_dealers: Vec::new(),
-            late_dealers: Vec::new(),
+            funding_delay_ms: 0,
+            open_awards: Vec::new(),
+            awards: Vec::new(),
+            reports: Vec::new(),
+            shortfall_dealers: Vec::new(),
+            equivocations: Vec::new(),
+            win_count: 0,
+            waived_dealers: 0,
             latency_ms: None,
         };
         self.orders.insert(order_digest, order);
@@ -284,8 +324,8 @@ impl Fixture {
 
     /// Sends the order to all members as overdue, earlier than the link would.
     pub fn send_poll(&mut self, order_digest: Digest, backup_index: u8) {
-        let overdue_orders = vec![Arc::new(self.orders[&order_digest].auction.order.clone())];
-        let message = ToVenue::Poll { round: 0, backup_index, overdue_orders };
+        let overdue_orders = vec![(Arc::new(self.orders[&order_digest].auction.order.clone()), None)];
+        let message = ToVenue::Poll { round: 0, backup_mask: 1 << backup_index, overdue_orders };
         (0..7).for_each(|member| self.send(self.client_gateway, member, &message));
     }
 
@@ -344,6 +384,14 @@ impl Fixture {
         self.assert_decided_as(order_digest, &self.orders[&order_digest].auction);
     }
 
+    #[track_caller]
+    pub fn assert_decided_without(&self, order_digest: Digest, dealer: &str) {
+        self.assert_decided_as(
+            order_digest,
+            &self.network.waive_dealer(&self.orders[&order_digest].auction, dealer),
+        );
+    }
+
     fn verify_certificate(&mut self, certificate: &DecisionCertificate) {
         let mut signatures = SignatureBatch::new();
         certificate
@@ -395,11 +443,23 @@ impl Fixture {
                     (order.think_times_ms[&dealer] >= self.network.market.quote_timeout_ms).then(|| {
                         let id =
                             &self.network.market.get_member_by_account(&dealer).expect("it is a member").id;
-                        create_timeouts(&[(&derive_test_keys(id.as_str()), order_digest)]).remove(0)
+                        UnsignedResponse::Timeout
+                            .sign(&derive_test_keys(id.as_str()).signing_key, order_digest)
                     });
-                let answer = order.auction.responses.iter().find(|response| *response.get_dealer() == dealer);
-                if let Some(response) = timeout.or(answer.cloned()) {
+                let answer = order.auction.find_response(&dealer).map(|response| match response {
+                    Response::Quote(quote, _) => Response::Quote(quote.clone(), None),
+                    other => other.clone(),
+                });
+                if let Some(response) = timeout.or(answer) {
                     let message = ToVenue::Responses(vec![(order_digest, response)]);
+                    self.simulation.send_message(gateway, Envelope::new(member, &message));
+                }
+            }
+            for (_, dealer, member) in order.open_awards.extract_if(.., |(due_ms, ..)| *due_ms <= now_ms) {
+                let gateway =
+                    self.network.market.get_member_by_account(&dealer).expect("it is a member").gateway;
+                if let Some(funding) = order.auction.find_response(&dealer).and_then(Response::get_funding) {
+                    let message = ToVenue::Fundings(vec![(order_digest, dealer, funding.clone())]);
                     self.simulation.send_message(gateway, Envelope::new(member, &message));
                 }
             }
@@ -407,7 +467,7 @@ impl Fixture {
         self.advance_link();
     }
 
-    fn get_order_mut(&mut self, order_digest: &Digest) -> &mut ScriptedOrder {
+    pub fn get_order_mut(&mut self, order_digest: &Digest) -> &mut ScriptedOrder {
         self.orders.get_mut(order_digest).expect("the order is scripted")
     }
 
@@ -423,7 +483,8 @@ impl Fixture {
         let index =
             self.members.iter().position(|handle| handle.key == member).expect("the sender is a member");
         match message {
-            ToMember::Acknowledgement { round, credit } => {
+            ToMember::Acknowledgement { round, credit, silent_dealers } => {
+                self.silent_dealers.extend(silent_dealers.map(|dealers| (index, dealers)));
                 _ = self.link.handle_acknowledgement(now_ms, index, round, credit)
             }
             ToMember::Refused { order_digest, refusal } => {
@@ -466,21 +527,46 @@ impl Fixture {
             ToMember::Unmatched(results) => {
                 for (order_digest, no_match_reason) in results {
                     let no_match_reasons = &mut self.get_order_mut(&order_digest).no_match_reasons;
-                    no_match_reasons.insert(member, no_match_reason.clone());
-                    if no_match_reasons.values().filter(|other| **other == no_match_reason).count() >= 5 {
+                    no_match_reasons.insert(member, no_match_reason);
+                    if no_match_reasons.len() >= 5 {
                         self.conclude_order(&order_digest);
                     }
                 }
             }
-            ToMember::Lost { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    self.orders.entry(order_digest).and_modify(|order| order.lost_dealers.push(dealer));
+            ToMember::Awards(awards) => {
+                for award in awards {
+                    let order = self.get_order_mut(&award.order_digest);
+                    order.open_awards.push((now_ms + order.funding_delay_ms, award.dealer, member));
+                    order.awards.push(award);
                 }
             }
-            ToMember::Late { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    self.get_order_mut(&order_digest).late_dealers.push(dealer);
+            ToMember::Overdue(reports) => {
+                for report in reports {
+                    let order = self.orders.get_mut(&report.order_digest).expect("the order is scripted");
+                    order.reports.push((now_ms - order.sent_ms, report));
+                    if self.is_waiving {
+                        order.waived_dealers |= report.dealers;
+                        self.link
+                            .submit_waiver(now_ms, sign_waiver(report.order_digest, order.waived_dealers));
+                    }
                 }
+            }
+            ToMember::Shortfalls(shortfalls) => {
+                for (order_digest, dealer) in shortfalls {
+                    self.get_order_mut(&order_digest).shortfall_dealers.push(dealer);
+                }
+            }
+            ToMember::Wins(wins) => {
+                for (order_digest, winner) in wins {
+                    assert_eq!(
+                        self.network.market.get_member_by_account(&winner).map(|member| member.gateway),
+                        Some(gateway)
+                    );
+                    self.orders.entry(order_digest).and_modify(|order| order.win_count += 1);
+                }
+            }
+            ToMember::Equivocation(proof) => {
+                self.get_order_mut(&proof.order_digest).equivocations.push(*proof)
             }
             ToMember::Unsigned { .. } | ToMember::Price(_) | ToMember::Covers { .. } => {}
         }

@@ -39,8 +39,13 @@ fn replace_a_leader_that_answers_only_polls() {
                 poll_round = round;
                 true
             }
-            (_, Ok(ToMember::Acknowledgement { round, .. })) if *sender == get_member_key(0) => {
-                *envelope = Envelope::new(envelope.peer, &ToMember::Acknowledgement { round, credit });
+            (_, Ok(ToMember::Acknowledgement { round, silent_dealers, .. }))
+                if *sender == get_member_key(0) =>
+            {
+                *envelope = Envelope::new(
+                    envelope.peer,
+                    &ToMember::Acknowledgement { round, credit, silent_dealers },
+                );
                 round == poll_round
             }
             _ => *sender != get_member_key(0),
@@ -87,11 +92,11 @@ fn repeat_no_more_orders_for_a_large_backlog_than_for_a_small_one() {
         let (mut fixture, sent_count) = (Fixture::new(3), Rc::new(RefCell::new(0)));
         let counter = sent_count.clone();
         fixture.set_tamper(move |_, envelope| {
-            if let Ok(ToVenue::Orders { orders, .. } | ToVenue::Poll { overdue_orders: orders, .. }) =
-                envelope.decode()
-            {
-                *counter.borrow_mut() += orders.len();
-            }
+            *counter.borrow_mut() += match envelope.decode() {
+                Ok(ToVenue::Orders { orders, .. }) => orders.len(),
+                Ok(ToVenue::Poll { overdue_orders, .. }) => overdue_orders.len(),
+                _ => 0,
+            };
             true
         });
         fixture.simulation.conditions.job_delay_ms = 5_000..=5_000;

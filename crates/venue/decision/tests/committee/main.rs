@@ -1,13 +1,14 @@
 //! Runs one decision committee in the simulator, between scripted gateways and an in-memory ledger.
 
 mod admission;
+mod awards;
 mod certification;
 mod defence;
 mod delivery;
 mod faults;
 mod fixture;
-mod funding;
 mod leaders;
-mod losses;
-mod overload;
+mod no_trades;
+mod note_checks;
 mod quotas;
+mod waivers;

@@ -1,6 +1,5 @@
 //! One gateway or coordinator runs into the bounds on a member's memory and time.
 
-use vireo_decision::peer::{PeerMessage, RejectReason};
 use vireo_market::{
     PriceContent, PriceMessage,
     messages::{ToMember, ToVenue},
@@ -57,33 +56,6 @@ fn drop_the_messages_of_a_gateway_past_its_budget_and_serve_the_others() {
 }
 
 #[test]
-fn ask_an_omitted_dealer_again_after_forgetting_the_auction_of_a_held_proposal() {
-    let mut fixture = Fixture::new(3);
-    fixture.silence_member(0);
-    fixture.network.expiry_ms = fixture.simulation.get_time_ms() + 20_000;
-    let auction = fixture.network.create_bond_auction("forgotten");
-    fixture.script_dealers(&auction, &[10, 500, 20]);
-    let send_empty_watch = |fixture: &mut Fixture| {
-        let watch = PeerMessage::Watch(vec![(auction.order.clone(), 0)]);
-        (1..7).for_each(|member| fixture.send(get_member_key(0), member, &watch));
-    };
-    // A member forgets an auction 8 s after the first watch, and the second adds it again without any request.
-    send_empty_watch(&mut fixture);
-    fixture.run_for(7_900);
-    fixture.forge_proposal(0, 1, &[omit_response(&auction, "dealer-1")]);
-    fixture.run_for(300);
-    send_empty_watch(&mut fixture);
-    fixture.run_for(3_000);
-
-    assert_eq!(fixture.count_peer_messages(|message| matches!(message, PeerMessage::Endorsement { .. })), 0);
-    let is_omission = |message: &PeerMessage| {
-        matches!(message, PeerMessage::Refusal { rejections, .. }
-            if matches!(rejections[..], [(_, RejectReason::Omitted(_))]))
-    };
-    assert_eq!(fixture.count_peer_messages(is_omission), 6);
-}
-
-#[test]
 fn sign_a_bounded_number_of_copies_of_a_trade_for_each_coordinator() {
     let mut fixture = Fixture::new(4);
     fixture.silence_member(0);
@@ -93,10 +65,7 @@ fn sign_a_bounded_number_of_copies_of_a_trade_for_each_coordinator() {
     for (id, (coordinator, copy_count, expected)) in (0..).zip(cases) {
         fixture.forge_proposal(coordinator, id, &vec![auction.clone(); copy_count]);
         fixture.run_for(50);
-        let endorsement_count = fixture.count_peer_messages(
-            |message| matches!(message, PeerMessage::Endorsement { batch_id, .. } if *batch_id == id),
-        );
-        assert_eq!(endorsement_count, expected, "batch_id {id}");
+        assert_eq!(fixture.count_endorsements(id), expected, "batch_id {id}");
     }
 }
 

@@ -79,8 +79,8 @@ fn match_an_order_whose_missing_note_appears_while_its_notes_are_checked_again()
     fixture.orders.get_mut(&order_digest).unwrap().backlogs_ms =
         [(vireo_prover::testing::derive_test_key("dealer-0"), 1_250)].into();
     fixture.run_for(100);
-    fixture.send(get_gateway_key("client-0"), 0, &vireo_market::messages::ToVenue::Revoking { order_digest });
     fixture.run_for(900);
+    assert!(fixture.orders[&order_digest].awards.is_empty());
 
     fixture.set_tamper(|_, _| true);
     fixture.run_for(800);
