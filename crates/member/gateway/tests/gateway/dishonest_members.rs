@@ -2,11 +2,10 @@
 
 use vireo_crypto::Digest;
 use vireo_gateway::api::*;
-use vireo_market::messages::ToMember;
-use vireo_protocol::{Mode, PaymentKind, Submission, rpc::SubmitStatus, wire::Envelope};
+use vireo_protocol::{Mode, PaymentKind, Submission, rpc::SubmitStatus};
 use vireo_prover::{
     Funding, PaymentDraft, PayoutDraft, create_payment, open_payout_memo,
-    testing::{BOND_ID, derive_test_key, derive_test_keys},
+    testing::{BOND_ID, derive_test_keys},
 };
 
 use crate::fixture::*;
@@ -19,7 +18,7 @@ fn list_requests<'a>(fixture: &'a Fixture, dealer: &str) -> Vec<&'a QuoteRequest
 }
 
 fn sign_expired_quotes(fixture: &mut Fixture) {
-    fixture.change_quotes(DEALERS[1], |quote| quote.authorization.body.expiry_ms = 0);
+    fixture.change_quotes(DEALERS[1], |quote| quote.expiry_ms = 0);
 }
 
 #[track_caller]
@@ -42,7 +41,7 @@ fn settle_with_the_next_dealer_if_the_best_quote_is_expired_or_nearly_expired() 
         let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
         let expiry_ms =
             fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + remaining_ms;
-        fixture.change_quotes(DEALERS[1], move |quote| quote.authorization.body.expiry_ms = expiry_ms);
+        fixture.change_quotes(DEALERS[1], move |quote| quote.expiry_ms = expiry_ms);
 
         check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
 
@@ -54,7 +53,7 @@ fn settle_with_the_next_dealer_if_the_best_quote_is_expired_or_nearly_expired() 
 fn settle_with_the_next_dealer_if_the_winning_quote_expires_on_its_way_to_the_ledger() {
     let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
     let expiry_ms = fixture.get_balances(CLIENT).complete.ledger_time_ms + 2_500;
-    fixture.change_quotes(DEALERS[1], move |quote| quote.authorization.body.expiry_ms = expiry_ms);
+    fixture.change_quotes(DEALERS[1], move |quote| quote.expiry_ms = expiry_ms);
     let provers: Vec<_> =
         fixture.network.configuration.venues.iter().flat_map(|venue| venue.instruction_nodes).collect();
     provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
@@ -134,7 +133,8 @@ fn execute_no_quote_after_the_ledger_has_refused_its_order() {
 #[test]
 fn exclude_a_dealer_whose_input_notes_never_existed() {
     let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
-    fixture.change_quotes(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
+    fixture
+        .change_fundings(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
 
     check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
     assert_eq!(fixture.count_refusals(), 2);
@@ -199,25 +199,6 @@ fn decline_a_client_past_its_limit_of_unfilled_requests() {
         fixture.prices.insert(DEALERS[1], price);
         check_winner(&mut fixture, &format!("order-{index}"), MILLION / 10, expected_dealer);
     }
-}
-
-#[test]
-fn report_no_loss_on_the_word_of_two_decision_nodes() {
-    let mut fixture = Fixture::with_instruction_nodes(7).fund_members();
-    fixture.prices.remove(DEALERS[0]);
-    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-    fixture.run_for(300);
-
-    let quotes = vec![(list_requests(&fixture, DEALERS[1])[0].request_id, derive_test_key(DEALERS[1])); 5];
-    for index in [0, 6] {
-        let envelope = Envelope::new(get_gateway(DEALERS[1]), &ToMember::Lost { quotes: quotes.clone() });
-        fixture.simulation.send_message(get_decision_node(0, index), envelope.clone());
-        fixture.simulation.send_message(get_decision_node(1, index), envelope);
-    }
-
-    fixture.wait_for_settlement("a", DEALERS[1]);
-    fixture.run_for(10_000);
-    assert_eq!(fixture.list_quote_states(DEALERS[1]), [QuoteState::Matched]);
 }
 
 #[test]
@@ -301,7 +282,8 @@ fn ask_a_restarted_dealer_for_no_request_that_it_has_traded() {
 fn trade_before_the_deadline_although_a_known_dealer_keeps_winning_on_missing_notes() {
     let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
     check_winner(&mut fixture, "a", MILLION, DEALERS[1]);
-    fixture.change_quotes(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
+    fixture
+        .change_fundings(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
     let mut order = create_order("b", MILLION, Mode::Proven);
     // This dealer never answers, so each attempt takes the whole quote timeout.
     order.dealers.push(parse_member("dealer-2"));

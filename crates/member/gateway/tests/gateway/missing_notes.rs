@@ -56,8 +56,8 @@ fn record_view(note: Note, dealers: &[&str], is_escalated: bool, holding: u64, p
         for index in (0..7).filter(|_| is_escalated && time_ms % 150 == 50) {
             let message = ToVenue::Poll {
                 round: 0,
-                backup_index: index as u8,
-                overdue_orders: vec![order.clone().into()],
+                backup_mask: 1 << index,
+                overdue_orders: vec![(order.clone().into(), None)],
             };
             let envelope = Envelope::new(get_decision_node(0, index), &message);
             fixture.simulation.send_message(get_gateway(FAULTY_CLIENT), envelope);

@@ -26,8 +26,11 @@ fn record_view(holding: u64, limit: &str, cash: u64, is_polled: bool) -> Vec<(Ve
         let order = fixture.sign_order(MILLION, limit, &[DEALERS[1]], &funding);
         fixture.send_to_coordinator(venue, &order);
         for index in (0..7).filter(|_| is_polled) {
-            let poll =
-                ToVenue::Poll { round: 1, backup_index: 6, overdue_orders: vec![order.clone().into()] };
+            let poll = ToVenue::Poll {
+                round: 1,
+                backup_mask: 1 << 6,
+                overdue_orders: vec![(order.clone().into(), None)],
+            };
             fixture.simulation.send_message(
                 get_gateway(FAULTY_CLIENT),
                 Envelope::new(get_decision_node(venue, index), &poll),
@@ -189,9 +192,9 @@ fn record_probe_trades(notes: &[u64], quantity: u64) -> Vec<(Vec<u8>, u64)> {
     for (index, order_id) in ["d", "e"].into_iter().enumerate() {
         fixture.start_order(&create_dealer_order(order_id, MILLION / 1_000));
         fixture.run_until(|fixture| fixture.auctions.len() > index);
-        let quote =
-            fixture.auctions[index].1.responses.iter().find_map(|response| response.as_quote()).unwrap();
-        let input_count = quote.authorization.body.inputs.len() as u64;
+        let input_count =
+            fixture.auctions[index].1.select_winner().unwrap().winner.quote.authorization.body.inputs.len()
+                as u64;
         view.push((encode(&input_count), fixture.simulation.get_time_ms() - start_ms));
     }
     fixture.run_for(2_000);

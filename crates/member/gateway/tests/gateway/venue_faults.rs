@@ -139,8 +139,8 @@ fn replace_a_leader_that_reports_matches_and_withholds_their_batches() {
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
     fixture.simulation.set_message_filter(|sender, envelope| {
         // A poll has room for few of a busy gateway's overdue orders, so this order is left out.
-        if let Ok(ToVenue::Poll { round, backup_index, .. }) = envelope.decode() {
-            let poll = ToVenue::Poll { round, backup_index, overdue_orders: Vec::new() };
+        if let Ok(ToVenue::Poll { round, backup_mask, .. }) = envelope.decode() {
+            let poll = ToVenue::Poll { round, backup_mask, overdue_orders: Vec::new() };
             *envelope = Envelope::new(envelope.peer, &poll);
         }
         *sender != get_decision_node(0, 0) || envelope.channel != Channel::ToInstruction

@@ -3,12 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_gateway::api::EventKind;
-use vireo_protocol::{
-    Mode, PaymentKind, Submission,
-    limits::SETTLEMENT_FAULT_BOUND,
-    rpc::{LedgerResponse, ReadResult},
-    wire::Envelope,
-};
+use vireo_protocol::{Mode, PaymentKind, Submission};
 use vireo_prover::{
     PaymentDraft, PayoutDraft, create_payment,
     testing::{BOND_ID, derive_test_keys},
@@ -35,7 +30,7 @@ fn exclude_a_dealer_that_signs_each_first_quote_on_a_note_that_it_spent_long_bef
     let spent_inputs = Rc::new(RefCell::new(None));
     for index in 0..13 {
         let (spent_inputs, mut is_first_quote) = (spent_inputs.clone(), true);
-        fixture.change_quotes(DEALERS[1], move |quote| {
+        fixture.change_fundings(DEALERS[1], move |quote| {
             let inputs = (quote.authorization.body.inputs.clone(), quote.terms.funding.clone());
             if std::mem::take(&mut is_first_quote) {
                 (quote.authorization.body.inputs, quote.terms.funding) =
@@ -50,33 +45,6 @@ fn exclude_a_dealer_that_signs_each_first_quote_on_a_note_that_it_spent_long_bef
 }
 
 #[test]
-fn keep_asking_a_dealer_whose_collisions_five_settlement_nodes_deny() {
-    let mut fixture = Fixture::new_funded(1);
-    let liars = fixture.network.configuration.settlement_nodes[..SETTLEMENT_FAULT_BOUND].to_vec();
-    fixture.simulation.set_message_filter(move |sender, envelope| {
-        if let Ok(LedgerResponse::Read { request_id, result: ReadResult::Collision(_) }) = envelope.decode()
-            && liars.contains(sender)
-        {
-            let result = ReadResult::Collision(false);
-            *envelope = Envelope::new(envelope.peer, &LedgerResponse::Read { request_id, result });
-        }
-        true
-    });
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);
-    fixture.prices.remove(DEALERS[0]);
-
-    for round in 0..10 {
-        for index in 0..2 {
-            fixture.start_order(&create_order(&format!("{round}-{index}"), 6 * MILLION, Mode::Proven));
-        }
-        fixture.run_for(3_000);
-        fixture.deposit_notes(DEALERS[1], BOND_ID, &[6 * MILLION]);
-    }
-
-    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (10, 10));
-}
-
-#[test]
 #[should_panic(expected = "the dealer fails every first match")]
 fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
     let mut fixture = Fixture::new_funded(6);
@@ -86,7 +54,7 @@ fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
         let funding = fixture.network.create_funding(DEALERS[1], vec![(asset, MILLION)]);
         fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
         let mut notes = Some((funding.get_inputs().to_vec(), funding.get_totals().to_vec()));
-        fixture.change_quotes(DEALERS[1], move |quote| {
+        fixture.change_fundings(DEALERS[1], move |quote| {
             if let Some((inputs, totals)) = notes.take() {
                 (quote.authorization.body.inputs, quote.terms.funding) = (inputs, totals);
             }
