@@ -21,7 +21,7 @@ fn ask_dealer(
     delay_ms: u64,
     prices: &[&str],
 ) -> Result<QuoteState, ErrorCode> {
-    send_request(&mut fixture, &order, get_decision_node(0, 0));
+    send_request(fixture, order, get_decision_node(0, 0));
     fixture.run_for(delay_ms);
     fixture.answer_latest_request(DEALER, prices).map(|reply| match reply {
         Reply::Quote(state) => state,
@@ -105,7 +105,7 @@ fn list_request_ids(fixture: &Fixture) -> Vec<Digest> {
 
 /// Repeats the request of `order`, and then gives `prices` for the id under which the dealer first saw it.
 fn answer_first_request(fixture: &mut Fixture, order: &Order, prices: &[&str]) -> Result<Reply, ErrorCode> {
-    send_request(&mut fixture, &order, get_decision_node(0, 0));
+    send_request(fixture, order, get_decision_node(0, 0));
     fixture.run_for(100);
     let (member, request_id) = (parse_member(DEALER), list_request_ids(fixture)[0]);
     let prices = Vec::from_iter(prices.iter().map(|price| fixture.get_bond().parse_price(price).unwrap()));
