@@ -37,3 +37,11 @@ its sync, and a restart would depend on signing again to the same bytes.
 | `report_no_signed_quote_as_declined_until_it_has_expired` | Now `report_no_signed_quote_as_declined`: the log has the quote, or its id is unknown. |
 | `sign_no_quote_for_a_*` | They answer the first `request_id`, and require that it is never shown again. After a lost log, the request can return under a new id. |
 | `show_the_price_of_a_program_that_reconnects_*` | They answer 10 ms before the stated deadline, instead of a quote timeout after the event. |
+| `trade_a_short_lived_best_quote_although_a_rival_has_just_lost_its_disk` | The rival is now asked, as after any restart. The bound of 1 s applies if its program reconnects. Otherwise only the winner is checked. |
+| `ask_a_twice_refused_dealer_again_only_if_the_lifetime_covers_another_refusal` | Now `leave_a_dealer_out_after_two_refusals_at_any_lifetime`: honest fundings no longer collide. |
+| `count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided` | It excused a collision that followed a repeat without exclusive notes. Its successor requires that an undecided auction is not a second refusal. |
+| `keep_the_best_dealer_if_a_slow_split_*`, `send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost` | They concerned exclusive notes. Their successors delay or lose the split for four awards, and allow no refusal. |
+| `sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes` | No message names earlier quotes. Its successor has two liars that never reach the best dealer. |
+| `repeat_an_auction_only_eight_times_if_one_member_keeps_reporting_a_dealers_outage` | One member's report now causes no repeat at all. |
+| `report_a_quote_timeout_if_a_dealers_gateway_stays_down` | It counts nine attempts instead of seven, since no attempt is extended. |
+| `settle_every_order_across_a_scheduled_roll_and_roll_no_earlier` | Its roll is 1 s later. No quote is awarded in a date's last second, so those orders trade on the next date. |

@@ -441,13 +441,14 @@ pub fn schedule_roll(fixture: &mut Fixture, delay_ms: u64) {
 #[test]
 fn settle_every_order_across_a_scheduled_roll_and_roll_no_earlier() {
     let (mut fixture, mut order_ids) = (create_busy_fixture(1), Vec::new());
-    schedule_roll(&mut fixture, 4_500);
-    start_orders(&mut fixture, &mut order_ids, Mode::Proven, 3_000);
+    // No quote is awarded in the last `MIN_SETTLEMENT_MS` of a date.
+    schedule_roll(&mut fixture, 4_500 + vireo_market::timing::MIN_SETTLEMENT_MS);
+    start_orders(&mut fixture, &mut order_ids, Mode::Proven, 4_000);
 
     let trades = wait_for_trades(&mut fixture, &order_ids);
     let dates: Vec<_> = trades.iter().map(|trade| trade.lines[0].settlement_date.to_string()).collect();
     assert_eq!(dates[..20], ["2027-01-29"; 20]);
-    assert_eq!(dates[35..], ["2027-02-01"; 25]);
+    assert_eq!(dates[55..], ["2027-02-01"; 25]);
 }
 
 /// Returns the state of an order outside the published collar, from a gateway that starts without that publication.

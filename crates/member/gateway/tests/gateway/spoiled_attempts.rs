@@ -83,10 +83,10 @@ fn ask_a_left_out_dealer_once_more_if_the_other_dealer_is_suspended() {
 }
 
 #[test]
-fn ask_a_twice_refused_dealer_again_only_if_the_lifetime_covers_another_refusal() {
+fn leave_a_dealer_out_after_two_refusals_at_any_lifetime() {
     for (lifetime_ms, invalid_quote_count, expected_dealer, expected_refusal_count) in [
-        (None, 3, DEALERS[1], 3),
-        (None, 9, DEALERS[0], 6),
+        (None, 1, DEALERS[1], 1),
+        (None, 9, DEALERS[0], 2),
         (Some(22_000), 3, DEALERS[0], 2),
         (Some(7_000), 1, DEALERS[1], 1),
     ] {
@@ -117,7 +117,7 @@ fn leave_a_dealer_out_under_overload_only_after_six_refusals() {
 }
 
 #[test]
-fn count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided() {
+fn count_no_auction_that_a_late_rival_has_left_undecided_as_a_second_refusal() {
     let mut fixture = Fixture::new_funded(13);
     spoil_quotes(&mut fixture, 1);
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
@@ -125,12 +125,10 @@ fn count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided() {
     hold_venue_messages(&mut fixture, DEALERS[0]);
     fixture.run_for(3_500);
 
-    spoil_quotes(&mut fixture, usize::MAX);
+    spoil_quotes(&mut fixture, 0);
     fixture.simulation.pause_node(get_gateway(DEALERS[0]));
     fixture.run_for(1_000);
     fixture.simulation.resume_node(get_gateway(DEALERS[0]));
-    fixture.run_until(|fixture| fixture.count_refusals() == 2);
-    spoil_quotes(&mut fixture, 0);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
 }

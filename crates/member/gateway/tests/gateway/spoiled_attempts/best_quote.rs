@@ -212,8 +212,13 @@ fn is_request_to(dealer: &str, event: &MemberEvent) -> bool {
     event.member.as_str() == dealer && matches!(event.kind, EventKind::Request(_))
 }
 
-/// Lets `DEALERS[0]` win with a quote that expires. That dealer then quotes `later_price`.
-fn expire_winning_quote(fixture: &mut Fixture, later_price: &'static str) {
+fn count_requests(fixture: &Fixture, dealer: &str) -> usize {
+    fixture.events.iter().filter(|event| is_request_to(dealer, event)).count()
+}
+
+/// Lets the best quote, that of `DEALERS[0]`, expire. Returns as the second auction starts, in which the dealers quote
+/// `later_prices`.
+fn expire_winning_quote(fixture: &mut Fixture, later_prices: [&'static str; 2]) {
     let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
     fixture
         .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
@@ -222,19 +227,17 @@ fn expire_winning_quote(fixture: &mut Fixture, later_price: &'static str) {
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
     fixture.run_for(2_300);
-    fixture.prices.insert(DEALERS[0], later_price);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
-    fixture.run_for(50);
+    fixture.run_until(|fixture| count_requests(fixture, DEALERS[1]) == 1);
+    fixture.prices.extend(DEALERS.into_iter().zip(later_prices));
+    fixture.run_until(|fixture| count_requests(fixture, DEALERS[0]) == 2);
 }
 
 /// Lets `DEALERS[0]` win with a quote that expires. The dealers then quote `later_prices`, and the gateway of
 /// `DEALERS[1]` is 1.5 s late for the second auction.
 fn repeat_auction_with_late_gateway(fixture: &mut Fixture, later_prices: [&'static str; 2]) {
-    expire_winning_quote(fixture, later_prices[0]);
+    expire_winning_quote(fixture, later_prices);
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
-    fixture.events.clear();
-    fixture.run_until(|fixture| fixture.events.iter().any(|event| is_request_to(DEALERS[0], event)));
-    fixture.prices.insert(DEALERS[1], later_prices[1]);
     fixture.run_for(1_500);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
 }
@@ -272,12 +275,12 @@ fn sign_no_worse_winner_of_a_repeated_auction_whose_coordinator_omits_a_late_dea
 #[test]
 fn trade_in_the_repeated_auction_if_the_dealer_of_the_expired_quote_is_silent() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
-    expire_winning_quote(&mut fixture, "99");
+    expire_winning_quote(&mut fixture, ["99", "99.5"]);
 
     fixture.simulation.pause_node(get_gateway(DEALERS[0]));
 
     check_best_dealer_wins(&mut fixture, "a");
-    let request_count = fixture.events.iter().filter(|event| is_request_to(DEALERS[1], event)).count();
+    let request_count = count_requests(&fixture, DEALERS[1]);
     assert_eq!(request_count, 2);
 }
 
@@ -291,11 +294,9 @@ fn keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry() {
 }
 
 #[test]
-#[should_panic(expected = "the best quote did not trade")]
 fn keep_the_improved_quote_of_a_gateway_that_is_late_in_every_auction_after_an_expiry() {
     let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
-    expire_winning_quote(&mut fixture, "99");
-    fixture.prices.insert(DEALERS[1], "98");
+    expire_winning_quote(&mut fixture, ["99", "98"]);
 
     // Each response is 1.5 s late, so a full auction would have it.
     let mut queue = VecDeque::new();
@@ -356,6 +357,6 @@ fn trade_in_the_third_auction_at_the_latest_if_a_rivals_program_hangs() {
 
     check_best_dealer_wins(&mut fixture, "a");
 
-    let request_count = fixture.events.iter().filter(|event| is_request_to(DEALERS[1], event)).count();
+    let request_count = count_requests(&fixture, DEALERS[1]);
     assert!(request_count <= 3, "request_count {request_count}");
 }
