@@ -41,9 +41,9 @@ pub enum ByzantineBehavior {
     ForgedRead,
     /// A coordinator ignores the best quote, and so reports its dealer as overdue.
     HiddenBestQuote,
-    /// Two members report the best dealer as overdue, silent and short of funds, and withdraw no report.
+    /// Two members report the best dealer as overdue, silent and short of funds.
     FalseReport,
-    /// Two members award every quote as it arrives, which locks the losers' notes.
+    /// Two members award every quote as it arrives, which locks the losers' notes, and report it as certified.
     AwardedLoser,
     /// A coordinator sends its proposals up to seconds late, when the dealers' holds may have ended.
     LateProposal,

@@ -57,6 +57,11 @@ impl Adversary {
         self.faulty_venue_nodes.get(node).is_some_and(|venue| self.plan.has_venue_behavior(*venue, behavior))
     }
 
+    fn list_faulty_members(&self, venue: VenueId) -> impl Iterator<Item = PublicKey> {
+        let members = DIRECTORY.configuration.venues[usize::from(venue)].decision_nodes;
+        members.into_iter().filter(|member| self.faulty_venue_nodes.contains_key(member))
+    }
+
     /// Learns from a gateway's message to a decision node, and removes the best quotes from it if that node hides them.
     fn handle_venue_message(&mut self, gateway: &PublicKey, envelope: &mut Envelope) {
         let node = envelope.peer;
@@ -100,8 +105,7 @@ impl Adversary {
             ToMember::Overdue(vec![OverdueReport { order_digest, dealers, is_awarded }]),
             ToMember::Shortfalls(vec![(order_digest, dealer)]),
         ];
-        let members = DIRECTORY.configuration.venues[usize::from(venue)].decision_nodes;
-        for member in members.into_iter().filter(|member| self.faulty_venue_nodes.contains_key(member)) {
+        for member in Vec::from_iter(self.list_faulty_members(venue)) {
             self.outgoing.extend(messages.iter().map(|message| (member, Envelope::new(*gateway, message))));
         }
     }
@@ -113,7 +117,8 @@ impl Adversary {
             committees.decision_nodes[get_coordinator_index(venue)] == node
                 && [FalseClaim, ForgedTrade].into_iter().any(|lie| self.plan.has_venue_behavior(venue, lie))
         });
-        if !self.has_node_behavior(&node, AwardedLoser) && !(supplies_forger && self.rng.random()) {
+        let locks_notes = self.has_node_behavior(&node, AwardedLoser);
+        if !locks_notes && !(supplies_forger && self.rng.random()) {
             return;
         }
         for (order_digest, response) in responses {
@@ -122,23 +127,23 @@ impl Adversary {
                 self.recorder.record_behavior(AwardedLoser);
                 let message =
                     ToMember::Awards(vec![Award { order_digest: *order_digest, dealer, resent: None }]);
-                self.outgoing.push((node, Envelope::new(get_member(name).gateway, &message)));
+                let gateway = get_member(name).gateway;
+                self.outgoing.push((node, Envelope::new(gateway, &message)));
+                if locks_notes {
+                    let win = Envelope::new(gateway, &ToMember::Wins(vec![(*order_digest, dealer)]));
+                    let liars = Vec::from_iter(self.list_faulty_members(self.faulty_venue_nodes[&node]));
+                    self.send_later(100, liars.into_iter().map(|liar| (liar, win.clone())));
+                }
             }
         }
     }
 
-    /// Lists every correct dealer as silent in the answer to a poll. Returns whether `envelope` withdraws a report.
-    fn falsify_report(envelope: &mut Envelope) -> bool {
-        match envelope.decode() {
-            Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(_) }) => {
-                let dealers =
-                    DEALERS.map(|dealer| SilentDealer { dealer: get_key(dealer), duration_ms: 60_000 });
-                let message =
-                    ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers.into()) };
-                *envelope = Envelope::new(envelope.peer, &message);
-                false
-            }
-            message => matches!(message, Ok(ToMember::Timely { .. })),
+    /// Lists every correct dealer as silent, if `envelope` answers a poll.
+    fn falsify_silence(envelope: &mut Envelope) {
+        if let Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(_) }) = envelope.decode() {
+            let dealers = DEALERS.map(|dealer| SilentDealer { dealer: get_key(dealer), duration_ms: 60_000 });
+            let message = ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers.into()) };
+            *envelope = Envelope::new(envelope.peer, &message);
         }
     }
 
@@ -161,10 +166,8 @@ impl Adversary {
         venue: VenueId,
         envelope: &mut Envelope,
     ) -> Option<ByzantineBehavior> {
-        if self.plan.has_venue_behavior(venue, ByzantineBehavior::FalseReport)
-            && Self::falsify_report(envelope)
-        {
-            return Some(ByzantineBehavior::FalseReport);
+        if self.plan.has_venue_behavior(venue, ByzantineBehavior::FalseReport) {
+            Self::falsify_silence(envelope);
         }
         if self.plan.has_venue_behavior(venue, ByzantineBehavior::LateProposal)
             && self.delay_proposal(sender, envelope)

@@ -210,6 +210,8 @@ mod tests {
             state: OrderState::Open,
             deadline_ledger_ms,
             failure_tag: None,
+            is_cancelling: false,
+            last_phase: None,
         })
     }
 

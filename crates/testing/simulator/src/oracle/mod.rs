@@ -228,6 +228,12 @@ impl Oracle {
     /// Records a message, and scans what goes to settlement nodes for plaintext.
     pub fn check_message(&mut self, sender: &PublicKey, envelope: &Envelope) -> CheckResult {
         self.record_message(envelope)?;
+        if let Ok(ToMember::Wins(wins)) = envelope.decode()
+            && !self.plan.lying_nodes.contains(get_name(sender))
+        {
+            let find_order = |(digest, winner)| (self.notes.get_attempt_order_id(&digest).to_owned(), winner);
+            self.fundings.winners.extend(wins.into_iter().map(find_order));
+        }
         if matches!(envelope.decode(), Ok(ToVenue::Orders { orders, .. }) if !orders.is_empty()) {
             let is_found = self.scanner.find_plaintext(&envelope.payload).is_some();
             require!(P8, is_found, "the scanner finds nothing in an order to a decision node");

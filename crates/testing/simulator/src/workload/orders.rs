@@ -168,7 +168,7 @@ pub fn create_order(rng: &mut ChaCha8Rng, client: &'static str, has_lying_dealer
 /// Returns an order in the scarce asset that all dealers quote, the first one mostly best.
 pub fn create_scarce_order(rng: &mut ChaCha8Rng, client: &'static str, side: Side) -> PlannedOrder {
     let line = NewOrderLine { side, ..create_line(rng, SCARCE_FX_ID) };
-    let create_quote = |(dealer, rank)| {
+    let create_quote = |(dealer, rank): (_, u64)| {
         let margin = rng.random_range(1..(1 + 2 * rank) * PRICE_STEP);
         (dealer, vec![add_margin(side, get_listing(SCARCE_FX_ID).reference_price, margin)])
     };
