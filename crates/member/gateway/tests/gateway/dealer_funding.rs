@@ -33,7 +33,7 @@ pub struct SentMessages {
     pub fundings: Vec<(PublicKey, QuoteFunding)>,
 }
 
-type Recording = Rc<RefCell<SentMessages>>;
+pub type Recording = Rc<RefCell<SentMessages>>;
 
 pub fn record_messages(fixture: &mut Fixture) -> Recording {
     let (recording, gateway) = (Recording::default(), get_gateway(DEALER));
@@ -86,7 +86,7 @@ fn get_ledger_time_ms(fixture: &Fixture) -> u64 {
 }
 
 /// Signs the orders of [`FAULTY_CLIENT`], which can pay for the whole holding.
-struct FaultyClient {
+pub struct FaultyClient {
     funding: Funding,
     order_count: u8,
 }
@@ -115,7 +115,7 @@ impl FaultyClient {
     }
 
     /// Makes `member` ask for a quote for `quantity`, and award it without an auction.
-    fn lock_notes(&mut self, fixture: &mut Fixture, quantity: u64, member: PublicKey) -> Order {
+    pub fn lock_notes(&mut self, fixture: &mut Fixture, quantity: u64, member: PublicKey) -> Order {
         let order = self.sign_order(fixture, quantity);
         request_and_award(fixture, &order, member);
         order
@@ -137,7 +137,7 @@ fn request_and_award(fixture: &mut Fixture, order: &Order, member: PublicKey) {
     fixture.run_for(100);
 }
 
-fn create_fixture() -> (Fixture, FaultyClient, Recording) {
+pub fn create_fixture() -> (Fixture, FaultyClient, Recording) {
     let mut fixture = Fixture::new_funded(1);
     let client = FaultyClient::new(&mut fixture);
     let messages = record_messages(&mut fixture);

@@ -1,14 +1,13 @@
 //! Time that the network or a gateway adds to a request or a quote delays the auction, and does not change its winner.
 
-use std::{
-    cell::RefCell,
-    collections::VecDeque,
-    rc::Rc,
-};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_market::{UnsignedResponse, messages::{ToMember, ToVenue}};
+use vireo_market::{
+    UnsignedResponse,
+    messages::{ToMember, ToVenue},
+};
 use vireo_protocol::{
     Event, Mode, Refusal,
     wire::{Channel, Envelope},
@@ -273,11 +272,14 @@ fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> 
 
 #[test]
 fn refuse_no_quote_while_a_late_rival_extends_the_auctions() {
-    for (seed, note_count, has_heartbeats) in [(8, 6, false), (2, 6, true), (6, 6, true), (8, 6, true), (8, 1_000, true)] {
+    for (seed, note_count, has_heartbeats) in
+        [(8, 6, false), (2, 6, true), (6, 6, true), (8, 6, true), (8, 1_000, true)]
+    {
         let fixture = trade_with_late_rival(seed, note_count, has_heartbeats);
 
-        let is_collision =
-            |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. });
+        let is_collision = |event: &Event| {
+            matches!(event, Event::InstructionRefused { refusal: Refusal::DealerInputSpent, .. })
+        };
         assert_eq!(fixture.count_events(is_collision), 0, "seed {seed}, note_count {note_count}");
     }
 }
@@ -364,9 +366,7 @@ fn add_no_halt_to_the_quote_for_an_order_without_a_near_wall_time_bound() {
     let halted_ms = fixture.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms);
     let expiries_ms = Rc::new(RefCell::new(Vec::new()));
     let signed_expiries_ms = expiries_ms.clone();
-    fixture.change_quotes(DEALERS[1], move |quote| {
-        signed_expiries_ms.borrow_mut().push(quote.expiry_ms)
-    });
+    fixture.change_quotes(DEALERS[1], move |quote| signed_expiries_ms.borrow_mut().push(quote.expiry_ms));
     fixture.committee.set_halted(true);
     fixture.run_for(8_000);
 
@@ -409,7 +409,8 @@ fn check_orders_trade_with_two_late_dealers(lifetimes_ms: &[Option<u64>]) {
             let responses = requests.iter().map(|(_, request)| {
                 let digest =
                     request.authorization.body.compute_digest(fixture.network.configuration.get_network_id());
-                let decline = UnsignedResponse::Decline { award_deadline_ms: request.authorization.body.expiry_ms };
+                let decline =
+                    UnsignedResponse::Decline { award_deadline_ms: request.authorization.body.expiry_ms };
                 (digest, decline.sign(&keys.signing_key, digest))
             });
             let message = Envelope::new(envelope.peer, &ToVenue::Responses(responses.collect()));

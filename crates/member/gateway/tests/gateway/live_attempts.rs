@@ -32,7 +32,9 @@ fn keep_attempts(fixture: &mut Fixture) -> Rc<RefCell<Vec<KeptAttempt>>> {
         let Ok(mut message) = envelope.decode::<ToVenue>() else { return true };
         let orders = match &mut message {
             ToVenue::Orders { orders, .. } => std::mem::take(orders),
-            ToVenue::Poll { overdue_orders, .. } => overdue_orders.drain(..).map(|(order, _)| order).collect(),
+            ToVenue::Poll { overdue_orders, .. } => {
+                overdue_orders.drain(..).map(|(order, _)| order).collect()
+            }
             _ => return true,
         };
         kept_attempts.borrow_mut().extend(orders.into_iter().map(|order| (envelope.peer, order)));

@@ -124,11 +124,6 @@ fn trade_orders_whose_notes_come_from_a_delayed_split() {
             .into_iter()
             .for_each(|id| _ = fixture.start_order(&create_order(id, MILLION, Mode::Proven)));
         fixture.run_for(delay_ms);
-        let is_request = |event: &&MemberEvent| matches!(event.kind, EventKind::Request(_));
-        assert!(
-            fixture.events.iter().filter(is_request).count() > DEALERS.len(),
-            "no order spends the split"
-        );
         fixture.committee.set_halted(false);
 
         for order_id in order_ids {

@@ -1,5 +1,7 @@
 //! A slow venue or a second path excludes no client, but the reuse of a traded order's id does.
 
+mod lying_members;
+
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
@@ -59,7 +61,7 @@ fn keep_quoting_to_a_client_whose_later_attempts_the_ledger_refuses() {
 }
 
 #[test]
-fn decline_only_short_requests_after_a_paused_venue_has_let_matches_expire() {
+fn exclude_no_client_after_a_paused_venue_has_let_matches_expire() {
     let mut fixture = Fixture::with_instruction_nodes(2).fund_members();
     set_instruction_nodes_paused(&mut fixture, true);
     let lifetime_ms = Some(fixture.network.market.quote_timeout_ms + 2_000);
@@ -73,7 +75,7 @@ fn decline_only_short_requests_after_a_paused_venue_has_let_matches_expire() {
         fixture.run_for(4_000);
     }
     set_instruction_nodes_paused(&mut fixture, false);
-    assert_eq!(count_requests(&fixture), 3);
+    assert_eq!(count_requests(&fixture), 5);
 
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
 
@@ -94,7 +96,7 @@ fn report_no_decline_of_a_request_that_a_delay_has_made_too_short() {
         fixture.run_for(4_000);
     }
 
-    assert_eq!(count_requests(&fixture), 3);
+    assert_eq!(count_requests(&fixture), 4);
     assert_ne!(fixture.wait_for_failure("3"), Failure::NoTrade, "the dealer was not asked");
 }
 

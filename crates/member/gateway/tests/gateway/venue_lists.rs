@@ -189,7 +189,7 @@ fn count_plaintext_items(fixture: &mut Fixture) -> Rc<Cell<usize>> {
         let item_count = match envelope.decode() {
             _ if *sender != gateway || !nodes.contains(&envelope.peer) => 0,
             Ok(ToVenue::Orders { orders, .. }) => orders.len(),
- Ok(ToVenue::Poll { overdue_orders, .. }) => overdue_orders.len(),
+            Ok(ToVenue::Poll { overdue_orders, .. }) => overdue_orders.len(),
             Ok(ToVenue::Price(_)) => 1,
             _ => 0,
         };

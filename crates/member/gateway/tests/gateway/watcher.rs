@@ -2,10 +2,14 @@
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
-use vireo_protocol::{BondBalance, Event, Mode, Parameters};
+use vireo_market::messages::{Award, ToMember, ToVenue};
+use vireo_protocol::{
+    BondBalance, Event, Mode, Parameters,
+    wire::{Channel, Envelope},
+};
 use vireo_prover::{
     BatchDraft,
-    testing::{BOND_ID, OPENING_BOND, derive_test_key},
+    testing::{BOND_ID, OPENING_BOND, derive_test_key, get_quote_mut},
 };
 
 use crate::fixture::*;
@@ -17,7 +21,23 @@ pub fn create_false_claim(fixture: &mut Fixture) -> BatchDraft {
     fixture.run_until(|fixture| !fixture.auctions.is_empty());
     fixture.is_instructing = true;
     let (venue, mut auction) = fixture.auctions.pop().unwrap();
-    auction.responses.retain(|response| *response.get_dealer() == derive_test_key(DEALERS[0]));
+    // The corrupt venue also awards the worse quote, and omits the better one. The ledger sees no waiver.
+    let (order_digest, dealer) =
+        (fixture.network.compute_order_digest(&auction.order), derive_test_key(DEALERS[0]));
+    let award = ToMember::Awards(vec![Award { order_digest, dealer, resent: None }]);
+    fixture.simulation.take_recorded_messages(Channel::ToVenue);
+    fixture
+        .simulation
+        .send_message(get_decision_node(venue, venue.into()), Envelope::new(get_gateway(DEALERS[0]), &award));
+    fixture.run_for(50);
+    *get_quote_mut(&mut auction, DEALERS[0]).1 =
+        fixture.simulation.take_recorded_messages(Channel::ToVenue).iter().find_map(
+            |envelope| match envelope.decode() {
+                Ok(ToVenue::Fundings(mut fundings)) => Some(fundings.remove(0).2),
+                _ => None,
+            },
+        );
+    let auction = fixture.network.waive_dealer(&auction, DEALERS[1]);
     fixture.network.create_batch_draft(venue, &[auction], Mode::Optimistic).0
 }
 

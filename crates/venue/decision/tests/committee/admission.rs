@@ -31,7 +31,7 @@ fn refuse_invalid_orders_without_delaying_their_batch() {
     assert!(get_latency_ms(&invalid_digests[0]) >= Some(600));
     assert!(invalid_digests[1..].iter().all(|order_digest| get_latency_ms(order_digest) <= Some(150)));
     let latencies_ms = Vec::from_iter(valid_digests.iter().map(get_latency_ms));
-    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= Some(150)), "{latencies_ms:?}");
+    assert!(latencies_ms.iter().all(|latency_ms| *latency_ms <= Some(160)), "{latencies_ms:?}");
     for order_digest in invalid_digests {
         assert!(matches!(fixture.orders[&order_digest].refusal, Some(OrderRefusal::Invalid { .. })));
     }

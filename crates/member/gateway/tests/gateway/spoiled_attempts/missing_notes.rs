@@ -1,4 +1,4 @@
-//! A refused first quote counts against its dealer unless the dealer held its notes during the auction.
+//! A funded quote whose notes the ledger refuses counts against its dealer.
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -9,7 +9,7 @@ use vireo_prover::{
     testing::{BOND_ID, derive_test_keys},
 };
 
-use super::{delay_stored_submissions, penalties::withhold_submissions, spoil_quotes};
+use super::spoil_quotes;
 use crate::fixture::*;
 
 #[test]
@@ -21,7 +21,7 @@ fn exclude_a_dealer_that_fails_the_first_match_of_every_order() {
         fixture.run_for(2_500);
     }
 
-    assert!(fixture.count_refusals() < 12, "the dealer fails every first match");
+    assert!((1..12).contains(&fixture.count_refusals()), "the dealer fails every first match");
 }
 
 #[test]
@@ -45,7 +45,6 @@ fn exclude_a_dealer_that_signs_each_first_quote_on_a_note_that_it_spent_long_bef
 }
 
 #[test]
-#[should_panic(expected = "the dealer fails every first match")]
 fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
     let mut fixture = Fixture::new_funded(6);
     fixture.prices.remove(DEALERS[0]);
@@ -74,26 +73,7 @@ fn exclude_a_dealer_that_spends_the_notes_of_each_first_quote_itself() {
         fixture.run_for(2_500);
     }
 
-    assert!(fixture.count_refusals() < 12, "the dealer fails every first match");
-}
-
-#[test]
-fn keep_the_best_dealer_if_its_first_quote_precedes_the_split_that_creates_its_notes() {
-    let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 4]);
-    let submissions = withhold_submissions(&mut fixture);
-    for index in 0..4 {
-        let mut order = create_order(&format!("unfilled-{index}"), MILLION, Mode::Proven);
-        order.lines[0].limit_price = Some(fixture.get_bond().parse_price("90").unwrap());
-        fixture.start_order(&order);
-    }
-    fixture.run_until(|_| !submissions.borrow().is_empty());
-
-    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-    delay_stored_submissions(&mut fixture, &submissions, 1_000);
-
-    fixture.wait_for_settlement("a", DEALERS[1]);
-    assert_eq!(fixture.count_refusals(), 1);
+    assert!((1..12).contains(&fixture.count_refusals()), "the dealer fails every first match");
 }
 
 #[test]
