@@ -9,11 +9,11 @@ use rand::RngExt;
 use rayon::prelude::*;
 use vireo_crypto::{Digest, Proof};
 use vireo_ledger_rules::{BlockInput, VerifiedSubmission, derive_submission_unchecked};
-use vireo_market::{Auction, Response};
+use vireo_market::Auction;
 use vireo_protocol::{AssetId, Event, Mode, Side, Submission};
 use vireo_prover::{
-    AccountKeys, Funding, OrderDraft, create_order, create_quote,
-    testing::{BOND_ID, TestNetwork, derive_test_keys},
+    AccountKeys, Funding, OrderDraft, create_order,
+    testing::{BOND_ID, TestNetwork, create_funded_response, derive_test_keys},
 };
 use vireo_store::{Store, StoreReader};
 use vireo_wallet::{Funds, GroupId, NoteChange, Wallet, open_events};
@@ -124,8 +124,9 @@ fn create_claim(
     let (order, digest) =
         create_order(&client.keys, network.configuration.get_network_id(), &network.market, draft, &mut rng)?;
     let prices = vec![rng.random_range(95_000..105_000) * 10_000_000];
-    let quote = create_quote(&dealer.keys, &digest, prices, dealer_funding, expiry_ms, &mut rng);
-    let auction = Auction { order, responses: vec![Response::Quote(quote)] };
+    let quote =
+        create_funded_response(&dealer.keys, (&order, digest), prices, dealer_funding, expiry_ms, &mut rng);
+    let auction = Auction { order, responses: vec![quote], waiver: None };
     let (draft, _) = network.create_batch_draft(venue, &[auction], Mode::Optimistic);
     let batch = draft.into_batch(Proof::default(), dealer.keys.signing_key.sign(&digest));
     Ok(derive_submission_unchecked(&network.configuration, &Submission::Instructions(batch))?)

@@ -6,12 +6,12 @@ use vireo_instruction::{
     KeyShare,
     signing::{NonceGenerator, sign_with_key_shares},
 };
-use vireo_market::{Auction, Response};
+use vireo_market::Auction;
 use vireo_protocol::{Mode, Parameters, PaymentKind, Side, Submission, VenueId};
 use vireo_prover::{
-    AccountKeys, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order, create_payment, create_quote,
+    AccountKeys, Funding, OrderDraft, PaymentDraft, PayoutDraft, create_order, create_payment,
     open_payout_memo,
-    testing::{BOND_ID, TestNetwork, create_genesis_spec, derive_test_keys},
+    testing::{BOND_ID, TestNetwork, create_funded_response, create_genesis_spec, derive_test_keys},
 };
 use vireo_runtime::NodeConfig;
 
@@ -95,9 +95,15 @@ impl Signer {
             };
             let (order, digest) =
                 create_order(&client, configuration.get_network_id(), market, draft, rng).unwrap();
-            let quote =
-                create_quote(&dealer, &digest, vec![line.limit_price.unwrap()], bonds, *expiry_ms, rng);
-            Auction { order, responses: vec![Response::Quote(quote)] }
+            let quote = create_funded_response(
+                &dealer,
+                (&order, digest),
+                vec![line.limit_price.unwrap()],
+                bonds,
+                *expiry_ms,
+                rng,
+            );
+            Auction { order, responses: vec![quote], waiver: None }
         };
         let auctions: Vec<_> =
             cash_notes.into_iter().zip(bond_notes).zip(order_ids).map(create_auction).collect();
