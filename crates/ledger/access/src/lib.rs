@@ -3,14 +3,12 @@
 //! Nothing here does I/O, so the settlement node, the simulator and the mock committee share it.
 
 mod attestor;
-mod collision;
 mod grants;
 mod holdings;
 mod policy;
 mod redaction;
 
 pub use attestor::HoldingAttestor;
-pub use collision::check_collision;
 pub use grants::{CapabilityError, Grant};
 pub use policy::ReadPolicy;
 pub use redaction::{CertifiedLedger, check_assertion, create_block_records, read_public_page};

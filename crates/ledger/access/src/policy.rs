@@ -93,7 +93,6 @@ impl ReadPolicy {
             Query::Records { cursors, .. } => cursors.iter().all(permits_cursor),
             Query::State { keys } => keys.iter().all(permits_key),
             Query::Holdings(query) => permits_stream(&Stream::Account(query.account)),
-            Query::Collision(query) => permits_stream(&Stream::Account(query.client)),
             Query::Notes(_) => configuration.venues.iter().any(|venue| venue.decision_nodes.contains(reader)),
             Query::Blocks { .. } | Query::BlockPage { .. } => false,
             Query::Public(query) => permits_page(query),

@@ -39,13 +39,6 @@ pub trait CertifiedLedger {
         Ok(0)
     }
 
-    /// Returns the dealer's notes for which the block at `height` has refused a trade.
-    fn find_missing_notes(
-        &self,
-        height: u64,
-        trade_digest: &vireo_crypto::Digest,
-    ) -> Option<Vec<vireo_protocol::Nullifier>>;
-
     fn inspect_block<T>(
         &self,
         height: u64,

@@ -18,7 +18,7 @@ mod validation;
 pub use claim::{Claim, ClaimStatus, ClaimSummary, Dispute};
 pub use execution::{
     BlockInput, ExecutedBlock, Ledger, LedgerError, LedgerState, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK,
-    MAX_OPEN_STATE_ENTRIES, MissingDealerNotes,
+    MAX_OPEN_STATE_ENTRIES,
 };
 pub use payment_budget::{MAX_OPENED_ACCOUNTS, charge_payment};
 pub use set_hash::{SetElement, SetHash};

@@ -9,7 +9,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use vireo_crypto::MerkleTree;
-use vireo_ledger_rules::{MissingDealerNotes, StateTree};
+use vireo_ledger_rules::StateTree;
 use vireo_protocol::{CertifiedHeader, Record, StateKey, StateValue, Stream};
 use vireo_runtime::LogPosition;
 
@@ -28,7 +28,6 @@ pub(crate) struct Block {
     pub certificate: Arc<CertifiedHeader>,
     pub records: Vec<Record>,
     pub record_tree: MerkleTree,
-    pub missing_notes: MissingDealerNotes,
     /// The encoded size of `records`, plus [`BLOCK_OVERHEAD_BYTES`].
     pub byte_count: usize,
 }

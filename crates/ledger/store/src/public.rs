@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use vireo_crypto::Digest;
 use vireo_ledger_access::CertifiedLedger;
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{CertifiedHeader, Nullifier, Record, rpc::Cursor};
@@ -40,10 +39,6 @@ impl CertifiedLedger for StoreReader {
             }
         }
         Ok(height)
-    }
-
-    fn find_missing_notes(&self, height: u64, trade_digest: &Digest) -> Option<Vec<Nullifier>> {
-        self.shared.history.read().get_recent_block(height)?.missing_notes.get(trade_digest).cloned()
     }
 
     fn inspect_block<T>(

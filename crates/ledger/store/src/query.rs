@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use vireo_ledger_access::{check_assertion, check_collision, create_block_records, read_public_page};
+use vireo_ledger_access::{check_assertion, create_block_records, read_public_page};
 use vireo_ledger_rules::StateTree;
 use vireo_protocol::{
     CertifiedHeader, ProvedRecord, StateKey, Stream,
@@ -58,7 +58,6 @@ impl StoreReader {
                 Ok(Some(ReadResult::Located { first_height: self.locate_nullifier(nullifier)? }))
             }
             Query::Confirm(assertion) => Ok(Some(ReadResult::Confirmed(check_assertion(self, assertion)?))),
-            Query::Collision(query) => check_collision(self, query).map(Some),
             // The answer needs the node's key.
             Query::Holdings(_) => Ok(Some(ReadResult::Unavailable)),
             Query::Notes(note_ids) if note_ids.len() > MAX_NOTES_PER_QUERY => {

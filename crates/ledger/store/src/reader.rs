@@ -91,13 +91,7 @@ impl StoreReader {
         if certificate.header.record_root != record_tree.get_root() {
             return Err(create_missing_error(height));
         }
-        Ok(Some(Arc::new(Block {
-            certificate: Arc::new(certificate),
-            records,
-            record_tree,
-            missing_notes: Default::default(),
-            byte_count,
-        })))
+        Ok(Some(Arc::new(Block { certificate: Arc::new(certificate), records, record_tree, byte_count })))
     }
 
     fn get_log(&self, height: u64) -> &RecordDecoder {

@@ -184,12 +184,7 @@ impl Store {
         if header.height > self.get_executed_header().height {
             self.check_parent(&header)?;
             let record_tree = self.writer.ledger.apply_block(block)?;
-            self.append_block(ExecutedBlock {
-                header,
-                records: block.records.clone(),
-                record_tree,
-                missing_notes: Default::default(),
-            })?;
+            self.append_block(ExecutedBlock { header, records: block.records.clone(), record_tree })?;
         }
         self.add_certificate(block.certificate.clone())
     }
@@ -255,11 +250,7 @@ fn replay_entry(
             let records = decoder.decompress(&compressed)?;
             let record_tree = writer.ledger.apply_records(&header, &records)?;
             let record_bytes = compressed.uncompressed_bytes as usize;
-            writer.add_block(
-                ExecutedBlock { header, records, record_tree, missing_notes: Default::default() },
-                record_bytes,
-                position,
-            )
+            writer.add_block(ExecutedBlock { header, records, record_tree }, record_bytes, position)
         }
         Entry::Certificate { height, signatures } => {
             writer.add_certificate(height, signatures, position)?;

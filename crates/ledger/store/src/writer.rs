@@ -155,12 +155,12 @@ impl Writer {
         let local_height = self.get_certified_height();
         let pending = self.uncertified_blocks.pop_front_if(|block| block.executed.header.height == height);
         let pending = pending.ok_or(StoreError::OutOfOrder { height, local_height })?;
-        let ExecutedBlock { header, records, record_tree, missing_notes } = pending.executed;
+        let ExecutedBlock { header, records, record_tree } = pending.executed;
         let certificate = Arc::new(CertifiedHeader { header, signatures });
         let byte_count = pending.record_bytes + BLOCK_OVERHEAD_BYTES;
         let location = BlockLocation { block: pending.position, certificate: position };
         self.unpublished_blocks.push((
-            Block { certificate, records, record_tree, missing_notes, byte_count },
+            Block { certificate, records, record_tree, byte_count },
             location,
             pending.tree,
         ));

@@ -3,17 +3,13 @@
 //! The key of its bond account is its published node key. Reading that account or submitting its challenges on the
 //! members' connection would tell a settlement node which firm hosts which accounts, so each has a client of its own.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use vireo_crypto::{Digest, PublicKey, Secret, Signature, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_protocol::{
     Configuration, EncodedSubmission, Header, StateKey, Stream, Submission,
-    limits::SETTLEMENT_FAULT_BOUND,
-    rpc::{CollisionQuery, Cursor, HoldingQuery, LedgerResponse, Query, ReadCapability, ReadResult},
+    rpc::{Cursor, HoldingQuery, LedgerResponse, Query, ReadCapability, ReadResult},
     wire::{Envelope, Outbox},
 };
 
@@ -24,8 +20,6 @@ const BOND_OPTIONS: ClientOptions = ClientOptions {
     poll_interval_ms: 0,
     backup_poll_delay_ms: None,
 };
-/// The answers to an older query of a collision are ignored.
-const MAX_COLLISION_QUERIES: usize = 256;
 
 pub(crate) struct LedgerClients {
     members: LedgerClient,
@@ -43,9 +37,6 @@ pub(crate) struct LedgerClients {
     complete: Option<Header>,
     /// The unverified answers to [`Self::request_attestations`], each with its sender and its request id.
     attestations: Vec<(PublicKey, u64, Vec<Signature>)>,
-    /// By request id, the dealer of each [`Self::query_collision`] and the nodes that have denied the collision.
-    collision_denials: BTreeMap<u64, (PublicKey, BTreeSet<PublicKey>)>,
-    unfunded_dealers: Vec<PublicKey>,
 }
 
 impl LedgerClients {
@@ -65,8 +56,6 @@ impl LedgerClients {
             held_complete: None,
             complete: None,
             attestations: Vec::new(),
-            collision_denials: BTreeMap::new(),
-            unfunded_dealers: Vec::new(),
         }
     }
 
@@ -144,30 +133,6 @@ impl LedgerClients {
         std::mem::take(&mut self.attestations)
     }
 
-    /// Asks every settlement node once. [`Self::take_unfunded_dealers`] returns `dealer` if a correct one denies it.
-    pub fn query_collision(&mut self, dealer: PublicKey, query: CollisionQuery, outbox: &mut Outbox) {
-        let request_id = self.members.broadcast_query(Query::Collision(query), outbox);
-        self.collision_denials.insert(request_id, (dealer, BTreeSet::new()));
-        if self.collision_denials.len() > MAX_COLLISION_QUERIES {
-            self.collision_denials.pop_first();
-        }
-    }
-
-    /// Returns the dealer of each quote that is newly shown to be signed on notes that it did not hold.
-    pub fn take_unfunded_dealers(&mut self) -> Vec<PublicKey> {
-        std::mem::take(&mut self.unfunded_dealers)
-    }
-
-    fn add_collision_denial(&mut self, node: PublicKey, request_id: u64) {
-        if self.get_configuration().settlement_nodes.contains(&node)
-            && let Some((dealer, nodes)) = self.collision_denials.get_mut(&request_id)
-            && nodes.insert(node)
-            && nodes.len() == SETTLEMENT_FAULT_BOUND + 1
-        {
-            self.unfunded_dealers.push(*dealer);
-        }
-    }
-
     pub fn request_audit(&mut self, now_ms: u64) {
         self.members.request_audit(now_ms);
     }
@@ -195,8 +160,6 @@ impl LedgerClients {
         let mut updates = Vec::new();
         if let LedgerResponse::Read { request_id, result: ReadResult::Holdings(signatures) } = response {
             self.attestations.push((envelope.peer, request_id, signatures));
-        } else if let LedgerResponse::Read { request_id, result: ReadResult::Collision(false) } = response {
-            self.add_collision_denial(envelope.peer, request_id);
         } else if self.members.expects_response(&response) {
             updates = self.members.handle_response(now_ms, &envelope.peer, response);
             self.hold_complete(&mut updates);

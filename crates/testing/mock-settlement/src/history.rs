@@ -2,13 +2,10 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
-use vireo_crypto::Digest;
-use vireo_ledger_access::{
-    CertifiedLedger, check_assertion, check_collision, create_block_records, read_public_page,
-};
+use vireo_ledger_access::{CertifiedLedger, check_assertion, create_block_records, read_public_page};
 use vireo_ledger_rules::{ExecutedBlock, StateTree};
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, Nullifier, ProvedRecord, Record, Stream,
+    CertifiedBlock, CertifiedHeader, ProvedRecord, Record, Stream,
     rpc::{BlockRecords, Cursor, Query, ReadRequest, ReadResult, StateValues},
 };
 
@@ -73,7 +70,6 @@ impl History {
                 (is_due || page.is_some()).then_some(ReadResult::Public(page))
             }
             Query::Holdings(_) | Query::Notes(_) => Some(ReadResult::Unavailable),
-            Query::Collision(query) => check_collision(self, query).ok(),
             Query::Locate(_) => Some(ReadResult::Located { first_height: 1 }),
             Query::Confirm(assertion) => {
                 Some(ReadResult::Confirmed(check_assertion(self, assertion) == Ok(true)))
@@ -133,10 +129,6 @@ impl CertifiedLedger for History {
     fn find_record_height(&self, Cursor { stream, sequence }: Cursor) -> Result<Option<u64>, Infallible> {
         let position = self.positions.get(&stream).and_then(|positions| positions.get(sequence as usize));
         Ok(position.map(|(block_index, _)| *block_index as u64 + 1))
-    }
-
-    fn find_missing_notes(&self, height: u64, trade_digest: &Digest) -> Option<Vec<Nullifier>> {
-        self.get_block(height)?.executed.missing_notes.get(trade_digest).cloned()
     }
 
     fn inspect_block<T>(

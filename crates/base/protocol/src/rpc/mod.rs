@@ -4,7 +4,6 @@
 
 mod assertion;
 mod capability;
-mod collision;
 mod holding;
 mod pacer;
 mod public;
@@ -14,7 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Digest;
 
-pub use self::{assertion::*, capability::*, collision::*, holding::*, pacer::*, public::*};
+pub use self::{assertion::*, capability::*, holding::*, pacer::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, HeaderId, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
@@ -100,8 +99,6 @@ pub enum Query {
         first_height: u64,
         max_bytes: u32,
     },
-    /// Whether the dealer of a refused trade has spent the missing notes shortly before.
-    Collision(CollisionQuery),
 }
 
 impl Query {
@@ -129,7 +126,6 @@ impl Query {
             | Self::Locate(_)
             | Self::Confirm(_)
             | Self::Holdings(_)
-            | Self::Collision(_)
             | Self::Notes(_) => ReadResult::Unavailable,
         }
     }
@@ -265,8 +261,6 @@ pub enum ReadResult {
     Holdings(Vec<vireo_crypto::Signature>),
     /// The node's uncertified word on whether each note is unspent.
     Notes(Vec<bool>),
-    /// Unproven: `false` counts only from six nodes.
-    Collision(bool),
     /// The node's certificate at the height of [`ReadRequest::held_header`], which is for another header.
     Fork(CertifiedHeader),
 }

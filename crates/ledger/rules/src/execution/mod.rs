@@ -45,12 +45,7 @@ pub struct ExecutedBlock {
     pub header: Header,
     pub records: Vec<Record>,
     pub record_tree: MerkleTree,
-    /// Records do not determine these, so a block that was not executed here has none.
-    pub missing_notes: MissingDealerNotes,
 }
-
-/// By trade digest, the dealer's notes for which a block has refused a trade.
-pub type MissingDealerNotes = std::collections::BTreeMap<Digest, Vec<vireo_protocol::Nullifier>>;
 
 /// After any error but [`Self::WrongParent`], the ledger is in the middle of a block and must be discarded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -149,9 +144,9 @@ impl<S: Storage> Ledger<S> {
         let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
         executor.start_windows(input.certified_height)?;
         executor.execute_submissions(input.submissions)?;
-        let (transition, records, missing_notes) = executor.finish();
+        let (transition, records) = executor.finish();
         let (header, record_tree) = transition.commit(&records)?;
-        Ok(ExecutedBlock { header, records, record_tree, missing_notes })
+        Ok(ExecutedBlock { header, records, record_tree })
     }
 
     /// Applies the next block from its records alone. The caller must have verified its certificate.

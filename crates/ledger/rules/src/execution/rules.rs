@@ -10,7 +10,7 @@ use vireo_protocol::{
 };
 
 use super::{
-    LedgerError, MAX_BOND_TOTAL, MAX_OPEN_STATE_ENTRIES, MissingDealerNotes, Transition,
+    LedgerError, MAX_BOND_TOTAL, MAX_OPEN_STATE_ENTRIES, Transition,
     block_sets::{BlockSets, Lookups},
     deadlines::OpenWindows,
 };
@@ -36,26 +36,19 @@ pub(super) struct Executor<'a, S> {
     /// A window that this block opens or starts cannot end in it, so this holds for the whole block.
     open_windows: OpenWindows,
     records: Vec<Record>,
-    missing_notes: MissingDealerNotes,
 }
 
 impl<'a, S: Storage> Executor<'a, S> {
     pub fn new(transition: Transition<'a, S>) -> Self {
         let (ledger, now_ms) = (&*transition.ledger, transition.header.ledger_time_ms);
         let open_windows = OpenWindows::new(&ledger.windows, &ledger.configuration.parameters, now_ms);
-        Self {
-            transition,
-            now_ms,
-            open_windows,
-            records: Vec::new(),
-            missing_notes: MissingDealerNotes::new(),
-        }
+        Self { transition, now_ms, open_windows, records: Vec::new() }
     }
 
-    pub fn finish(mut self) -> (Transition<'a, S>, Vec<Record>, MissingDealerNotes) {
+    pub fn finish(mut self) -> (Transition<'a, S>, Vec<Record>) {
         self.transition
             .append_salts(self.records.iter_mut().map(|record| (&record.event, &mut record.sequences)));
-        (self.transition, self.records, self.missing_notes)
+        (self.transition, self.records)
     }
 
     pub fn start_windows(&mut self, certified_height: u64) -> Result<(), S> {
@@ -214,11 +207,6 @@ impl<'a, S: Storage> Executor<'a, S> {
                     let parties = [effects.reference.client, effects.reference.dealer];
                     if refusal.is_claim_throttled() || self.exceeds_account_limit(parties) {
                         continue;
-                    }
-                    if refusal == Refusal::DealerInputSpent {
-                        let mut note_ids = effects.dealer.spent_notes.clone();
-                        note_ids.retain(|id| !self.transition.sets.are_unspent(&[*id]));
-                        self.missing_notes.insert(effects.reference.trade_digest, note_ids);
                     }
                     Event::InstructionRefused {
                         reference: effects.reference,

@@ -45,11 +45,7 @@ impl Read {
             Query::Confirm(assertion) => {
                 size_of_val(&assertion.entries[..]) + size_of_val(&assertion.withheld[..])
             }
-            Query::Blocks { .. }
-            | Query::BlockPage { .. }
-            | Query::Public(_)
-            | Query::Locate(_)
-            | Query::Collision(_) => 0,
+            Query::Blocks { .. } | Query::BlockPage { .. } | Query::Public(_) | Query::Locate(_) => 0,
         }
     }
 
@@ -85,11 +81,9 @@ impl ReadServices {
         let service = match &read.request.query {
             Query::Holdings(_) => &self.holdings,
             _ if !is_known_reader => &self.unknown,
-            Query::Blocks { .. }
-            | Query::BlockPage { .. }
-            | Query::Public(_)
-            | Query::Locate(_)
-            | Query::Collision(_) => &self.known_blocks,
+            Query::Blocks { .. } | Query::BlockPage { .. } | Query::Public(_) | Query::Locate(_) => {
+                &self.known_blocks
+            }
             Query::Confirm(assertion) if assertion.page.is_some() => &self.known_blocks,
             Query::Records { .. } | Query::State { .. } | Query::Confirm(_) | Query::Notes(_) => {
                 &self.known_records

@@ -1,6 +1,5 @@
 //! Tests of the store against a ledger in memory.
 
-mod collisions;
 mod holdings;
 mod model;
 mod public;

@@ -347,12 +347,7 @@ impl SettlementNode {
                 if header.height > ledger.get_header().height {
                     let record_tree =
                         ledger.apply_block(&block).expect("a certified block extends its parent");
-                    self.log_block(ExecutedBlock {
-                        header,
-                        records: block.records,
-                        record_tree,
-                        missing_notes: Default::default(),
-                    });
+                    self.log_block(ExecutedBlock { header, records: block.records, record_tree });
                 }
                 self.log_certificate(block.certificate);
             }
