@@ -109,10 +109,13 @@ impl Adversary {
     }
 
     fn submit_false_claim(&mut self, venue: VenueId, auction: &Auction) {
+        // An invalid memo hides the change until the refund, and only an ample holding trades on without that.
+        let is_scarce =
+            self.workload.orders[&auction.order.request.terms.reference].find_scarce_line().is_some();
         let auction =
             self.skip_winner(auction).filter(|auction| auction.order.get_authorization().is_claim_allowed);
         let Some(mut derived) = auction.and_then(|auction| derive_trade(&auction).ok()) else { return };
-        if self.rng.random() {
+        if self.rng.random() && !is_scarce {
             derived.trade.client_memo.0.fill(0);
             derived.trade.dealer_memo.0.fill(0);
         }

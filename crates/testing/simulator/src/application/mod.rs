@@ -214,6 +214,7 @@ impl Application {
                 Call::Quote { member, request_id, .. } | Call::Decline { member, request_id },
                 Ok(Reply::Quote(state)),
             ) => {
+                self.recorder.append_log(format_args!("{member}: quote {request_id:.8} is {state:?}"));
                 self.oracle.borrow_mut().record_quote_state(*request_id, member.as_str(), state);
             }
             (_, Ok(Reply::Events(batch))) => self.handle_events(gateway, batch)?,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::{FundedQuote, timing::AWARD_TIMEOUT_MS};
+use vireo_market::{FundedQuote, timing::PREEMPTION_DELAY_MS};
 use vireo_protocol::{Nullifier, Side, list_input_nullifiers};
 
 use super::Oracle;
@@ -17,6 +17,8 @@ use crate::{
 pub struct Fundings {
     /// By note, the order id of the latest funding that names it, and the time at which that was first sent.
     latest_uses: BTreeMap<Nullifier, (String, u64)>,
+    /// The orders of which the ledger has accepted or refused a trade.
+    pub decided_orders: BTreeSet<String>,
     /// The order id and the winner of each certified or accepted trade.
     pub winners: BTreeSet<(String, PublicKey)>,
 }
@@ -40,7 +42,8 @@ impl Oracle {
         debit == 0 || debit + debits.values().sum::<u64>() <= self.workload.scarce_holdings[member]
     }
 
-    /// Checks a funding that a gateway sends for the first time. Only a hold without a certificate may end early.
+    /// Checks a funding that a gateway sends for the first time. Its notes must not be those of another order's
+    /// recent funding, which the ledger may still honour. The sync of a funding shortens the observed hold.
     pub(super) fn check_new_funding(&mut self, order_digest: &Digest, funded: &FundedQuote) -> CheckResult {
         let (body, now_ms) = (&funded.authorization.body, self.recorder.get_time_ms());
         let (dealer, order_id) =
@@ -53,12 +56,8 @@ impl Oracle {
             let (other_id, sent_ms) = latest_use.clone();
             if other_id != order_id {
                 *latest_use = (order_id.clone(), now_ms);
-                let is_released = now_ms - sent_ms >= AWARD_TIMEOUT_MS / 2
-                    || self
-                        .fundings
-                        .winners
-                        .iter()
-                        .any(|(id, winner)| *id == other_id && *winner != body.dealer);
+                let is_released = now_ms - sent_ms >= PREEMPTION_DELAY_MS / 2
+                    || self.fundings.decided_orders.contains(&other_id);
                 require!(
                     P12,
                     is_released,

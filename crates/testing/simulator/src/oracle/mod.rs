@@ -335,6 +335,9 @@ impl Oracle {
     }
 
     fn check_event(&mut self, header: &Header, event: &Event) -> CheckResult {
+        if let Event::InstructionRefused { reference, .. } = event {
+            self.fundings.decided_orders.insert(self.notes.get_order_id(&reference.nullifier).to_owned());
+        }
         let (counter, reference) = match event {
             Event::PaymentApplied(effects) => {
                 let (kind, sender) = (effects.kind, get_name(&effects.sender));
@@ -381,6 +384,7 @@ impl Oracle {
         if matches!(counter, Counter::ProvenTrades | Counter::Claims) {
             let order_id = self.notes.get_order_id(&reference.nullifier).to_owned();
             self.fundings.winners.insert((order_id.clone(), reference.dealer));
+            self.fundings.decided_orders.insert(order_id.clone());
             self.acceptance_times_ms.insert(order_id, self.recorder.get_time_ms());
         }
         self.recorder.increment_counter(counter);
