@@ -5,6 +5,7 @@
 
 mod adversary;
 mod application;
+mod auction_log;
 mod directory;
 mod network;
 mod old_disks;

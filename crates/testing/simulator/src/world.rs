@@ -11,6 +11,7 @@ use crate::{
     Counter, Fault, FaultKind, Plan, Promise,
     adversary::Adversary,
     application::Application,
+    auction_log::log_message,
     directory::{
         CLIENTS, DEALERS, DIRECTORY, GATEWAYS, LYING_DEALER, get_key, get_member, list_nodes,
         list_single_nodes,
@@ -69,6 +70,7 @@ impl World {
             let (adversary, oracle, recorder) = (adversary.clone(), oracle.clone(), recorder.clone());
             move |sender, envelope| {
                 let is_new_payload = recorder.record_message(sender, envelope);
+                log_message(&recorder, sender, envelope);
                 if is_new_payload {
                     recorder.report_result(oracle.borrow_mut().check_message(sender, envelope));
                 }
