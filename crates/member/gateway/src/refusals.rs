@@ -25,7 +25,8 @@ const DEBT_LIFETIME_MS: u64 = 3_600_000;
 struct AccountHistory {
     has_traded: bool,
     debt: u32,
-    /// `debt` just after the start of the current burst.
+    /// `debt` at the start of the current burst, and what the burst's gravest refusal may add to that.
+    initial_debt: u32,
     burst_debt: u32,
     burst_end_ms: u64,
     exclusion_end_ms: u64,
@@ -60,12 +61,17 @@ impl<K: Eq + Hash> RefusalHistory<K> {
 
     /// Returns the duration of the exclusion that this refusal starts, if it starts one.
     pub fn record_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_burst(now_ms, key, MAX_DEBT_WITHOUT_TRADE)
+        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
+    }
+
+    /// Like [`Self::record_refusal`], and also counts the refusal of the same order that this one repeats.
+    pub fn record_repeated_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
+        self.add_debt(now_ms, key, 2 * BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
     }
 
     /// Like [`Self::record_refusal`], but with the whole tolerance before the first trade too, since correct dealers sell out.
     pub fn record_shortfall(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_burst(now_ms, key, MAX_DEBT)
+        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT)
     }
 
     pub fn has_debt(&self, now_ms: u64, key: &K) -> bool {
@@ -74,22 +80,21 @@ impl<K: Eq + Hash> RefusalHistory<K> {
             .is_some_and(|history| history.debt > 0 && now_ms < history.burst_end_ms + DEBT_LIFETIME_MS)
     }
 
-    fn add_burst(&mut self, now_ms: u64, key: K, max_debt_without_trade: u32) -> Option<u64> {
-        let history = self.0.entry(key).or_default();
-        if now_ms < history.burst_end_ms {
-            // Each later refusal of a burst undoes the trades since its start.
-            history.debt = history.burst_debt.min(history.debt + BURST_DEBT);
-            return None;
-        }
+    fn add_debt(&mut self, now_ms: u64, key: K, debt: u32, max_debt_without_trade: u32) -> Option<u64> {
+        let (history, mut exclusion_ms) = (self.0.entry(key).or_default(), None);
         if now_ms >= history.burst_end_ms + DEBT_LIFETIME_MS {
             history.debt = 0;
         }
-        let max_debt = if history.has_traded { MAX_DEBT } else { max_debt_without_trade };
-        let exclusion_ms = (history.debt.checked_sub(max_debt))
-            .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
-        history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
-        history.debt += BURST_DEBT;
-        (history.burst_debt, history.burst_end_ms) = (history.debt, now_ms + BURST_MS);
+        if now_ms >= history.burst_end_ms {
+            let max_debt = if history.has_traded { MAX_DEBT } else { max_debt_without_trade };
+            exclusion_ms = (history.debt.checked_sub(max_debt))
+                .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
+            history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
+            (history.initial_debt, history.burst_debt) = (history.debt, 0);
+            history.burst_end_ms = now_ms + BURST_MS;
+        }
+        history.burst_debt = history.burst_debt.max(debt);
+        history.debt = (history.initial_debt + history.burst_debt).min(history.debt + debt);
         exclusion_ms
     }
 }

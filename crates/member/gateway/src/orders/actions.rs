@@ -213,9 +213,11 @@ impl Orders {
                 context.venues.get_venue_health(venue).record_failure(now_ms)
             }
             Action::CountOutcome(venue) => self.admission.count_outcome(now_ms, venue),
-            Action::CountFailedMatch(dealer) => {
-                self.exclusions.record_failed_match(now_ms, dealer).into_iter().for_each(log_exclusion)
-            }
+            Action::CountFailedMatch { dealer, is_repeated } => self
+                .exclusions
+                .record_failed_match(now_ms, dealer, is_repeated)
+                .into_iter()
+                .for_each(log_exclusion),
             Action::CountShortfall(dealer, assets) => {
                 self.exclusions.record_shortfall(now_ms, dealer, assets)
             }

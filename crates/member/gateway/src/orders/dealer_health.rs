@@ -10,8 +10,9 @@ use vireo_crypto::PublicKey;
 use vireo_market::{
     messages::SilentDealer,
     timing::{
-        FREE_WAIT_MS, PROBE_INTERVAL_MS, REPORT_LIFETIME_MS, SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS,
-        WAIT_BUDGET_MS, WAIT_BUDGET_REFILL_MS, WAIT_REVIEW_INTERVAL_MS,
+        FREE_WAIT_MS, MAX_WAIT_MS, MIN_SETTLEMENT_MS, PROBE_INTERVAL_MS, REPORT_LIFETIME_MS,
+        SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS, WAIT_BUDGET_MS, WAIT_BUDGET_REFILL_MS,
+        WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS,
     },
 };
 use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
@@ -129,6 +130,11 @@ impl DealerHealth {
         self.0.get(dealer).is_some_and(|record| record.is_late(now_ms))
     }
 
+    /// Returns whether no other dealer is late. An overload delays all dealers, so it does not explain that.
+    pub fn is_only_late_dealer(&self, now_ms: u64, dealer: &PublicKey) -> bool {
+        self.0.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms))
+    }
+
     /// Returns the time since the last heartbeat of a dealer that is confirmed as silent.
     pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey) -> Option<u64> {
         self.0.get(dealer)?.find_silence_ms(now_ms)
@@ -160,20 +166,22 @@ impl DealerHealth {
     pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
         let record = self.0.get(dealer)?;
         let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
-        // An overload delays every dealer, so it does not excuse one that is late alone.
-        let is_only_late_dealer =
-            || self.0.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms));
         if record.find_silence_ms(now_ms).is_some() {
             Some(0)
         } else if !wait.is_confirmed || wait.is_halted {
             None
         } else if wait.is_overloaded {
-            (is_budget_spent && is_only_late_dealer()).then_some(wait.timeout_ms + FREE_WAIT_MS)
+            (is_budget_spent && self.is_only_late_dealer(now_ms, dealer))
+                .then_some(wait.timeout_ms + FREE_WAIT_MS)
         } else {
             [
                 wait.do_responses_expire.then_some(0),
                 (is_budget_spent && !wait.is_award_unconfirmed).then_some(wait.timeout_ms + FREE_WAIT_MS),
-                wait.is_last_attempt.then(|| wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS)),
+                wait.is_last_attempt.then(|| match wait.is_award_unconfirmed {
+                    true => (wait.timeout_ms + MAX_WAIT_MS)
+                        .min(wait.expiry_ms.saturating_sub(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS)),
+                    false => wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS),
+                }),
             ]
             .into_iter()
             .flatten()
@@ -256,6 +264,8 @@ mod tests {
         for (wait, expected_ms) in [
             (WAIT, None),
             (last_wait, Some(4_000)),
+            (Wait { expiry_ms: 4_000, ..last_wait }, Some(1_000)),
+            (Wait { expiry_ms: 4_000, is_award_unconfirmed: true, ..last_wait }, Some(2_500)),
             (expiring_wait, Some(0)),
             (Wait { is_confirmed: false, ..expiring_wait }, None),
             (Wait { is_halted: true, ..expiring_wait }, None),

@@ -54,10 +54,20 @@ impl DealerExclusions {
         self.recent_deliveries.extend(assets.map(|asset| (now_ms, dealer, asset)));
     }
 
-    /// Counts an ignored award, an equivocation, or notes that the ledger has refused.
-    pub fn record_failed_match(&mut self, now_ms: u64, dealer: PublicKey) -> Option<Exclusion> {
+    /// Counts an ignored award, an equivocation, or notes that the ledger has refused. It `is_repeated` if it is the
+    /// dealer's second in one order.
+    pub fn record_failed_match(
+        &mut self,
+        now_ms: u64,
+        dealer: PublicKey,
+        is_repeated: bool,
+    ) -> Option<Exclusion> {
         self.scopes.insert(dealer, Scope::AllAssets);
-        Some((dealer, self.history.record_refusal(now_ms, dealer)?))
+        let exclusion_ms = match is_repeated {
+            true => self.history.record_repeated_refusal(now_ms, dealer),
+            false => self.history.record_refusal(now_ms, dealer),
+        };
+        Some((dealer, exclusion_ms?))
     }
 
     pub fn record_shortfall(&mut self, now_ms: u64, dealer: PublicKey, assets: Vec<AssetId>) {
@@ -149,7 +159,7 @@ mod tests {
     #[test]
     fn exclude_a_dealer_from_all_assets_if_its_debt_has_another_failed_match() {
         let mut exclusions = DealerExclusions::default();
-        exclusions.record_failed_match(0, DEALER);
+        exclusions.record_failed_match(0, DEALER, false);
 
         let now_ms = record_shortfalls(&mut exclusions, &[1; 5], None);
 

@@ -1,5 +1,7 @@
 //! What an order's earlier attempts have shown. A restart loses it, which only costs attempts.
 
+use std::collections::BTreeMap;
+
 use vireo_crypto::PublicKey;
 use vireo_market::timing::compute_time_budget_ms;
 
@@ -58,10 +60,10 @@ impl FailedMatch {
 
 #[derive(Default)]
 pub(super) struct History {
-    /// The dealer of each failed match, and whether the failure is attributable to it.
-    failed_matches: Vec<(PublicKey, bool)>,
+    /// By dealer and attempt number, whether each failed match is attributable to its dealer.
+    failed_matches: BTreeMap<(PublicKey, u16), bool>,
     /// The length of `failed_matches` when the order readmitted the dealers that it had left out. It does so once.
-    readmission_index: Option<usize>,
+    readmission_count: Option<usize>,
     /// The attempts that have waited for a dealer until their end.
     pub incomplete_count: u16,
     /// The attempts in which a response or the winning quote has expired.
@@ -87,15 +89,20 @@ impl History {
         self.expired_count >= MAX_EXPIRED_ATTEMPTS
     }
 
-    pub fn record_failed_match(&mut self, dealer: PublicKey, is_attributable: bool) {
-        self.failed_matches.push((dealer, is_attributable));
+    pub fn record_failed_match(&mut self, dealer: PublicKey, attempt_number: u16, is_attributable: bool) {
+        *self.failed_matches.entry((dealer, attempt_number)).or_default() |= is_attributable;
     }
 
-    pub fn is_left_out(&self, dealer: &PublicKey, conditions: &Conditions) -> bool {
-        let failures = self.failed_matches.iter().filter(|(other, _)| other == dealer);
-        let failure_count = failures.clone().count();
+    /// Returns the number of the failed matches of `dealer`, and of those that are attributable to it.
+    pub fn count_failed_matches(&self, dealer: &PublicKey) -> (usize, usize) {
+        let failures = self.failed_matches.range((*dealer, 0)..=(*dealer, u16::MAX));
+        (failures.clone().count(), failures.filter(|(_, is_attributable)| **is_attributable).count())
+    }
+
+    fn is_left_out(&self, dealer: &PublicKey, conditions: &Conditions) -> bool {
+        let (failure_count, attributable_count) = self.count_failed_matches(dealer);
         failure_count >= MAX_EXCUSED_MATCHES
-            || failures.filter(|(_, is_attributable)| *is_attributable).count() >= MAX_FAILED_MATCHES
+            || attributable_count >= MAX_FAILED_MATCHES
             || (failure_count >= MAX_FAILED_MATCHES
                 && !conditions.is_overloaded
                 && conditions.is_deadline_near(1))
@@ -104,10 +111,10 @@ impl History {
     /// Readmits the dealers that `asked_dealers` lacks for their failed matches. Returns whether there is any, and the
     /// order has not done so before.
     pub fn readmit_dealers(&mut self, asked_dealers: &[PublicKey]) -> bool {
-        let is_readmitted = self.readmission_index.is_none()
-            && self.failed_matches.iter().any(|(dealer, _)| !asked_dealers.contains(dealer));
+        let is_readmitted = self.readmission_count.is_none()
+            && self.failed_matches.keys().any(|(dealer, _)| !asked_dealers.contains(dealer));
         if is_readmitted {
-            self.readmission_index = Some(self.failed_matches.len());
+            self.readmission_count = Some(self.failed_matches.len());
         }
         is_readmitted
     }
@@ -121,7 +128,7 @@ impl History {
         conditions: &Conditions,
         is_excluded: impl Fn(&PublicKey) -> bool,
     ) -> Vec<PublicKey> {
-        if self.readmission_index.is_none() {
+        if self.readmission_count.is_none() {
             let remaining_dealers = dealers.iter().filter(|dealer| !self.is_left_out(dealer, conditions));
             let (excluded, admitted): (Vec<_>, Vec<_>) =
                 remaining_dealers.partition(|dealer| is_excluded(dealer));
@@ -130,6 +137,6 @@ impl History {
             }
             self.readmit_dealers(&[]);
         }
-        if self.readmission_index == Some(self.failed_matches.len()) { dealers } else { Vec::new() }
+        if self.readmission_count == Some(self.failed_matches.len()) { dealers } else { Vec::new() }
     }
 }

@@ -140,7 +140,10 @@ pub(super) enum Action {
     },
     /// The venue has completed an attempt that will not reach the ledger, which earns it a credit.
     CountOutcome(VenueId),
-    CountFailedMatch(PublicKey),
+    CountFailedMatch {
+        dealer: PublicKey,
+        is_repeated: bool,
+    },
     /// The dealer has signed a shortfall for an order in which it would deliver these assets.
     CountShortfall(PublicKey, Vec<AssetId>),
 }

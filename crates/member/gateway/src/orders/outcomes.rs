@@ -98,11 +98,9 @@ impl Progress {
                 attempt.reports.expiries.add_report(sender.member, winner);
                 let expired_winner = attempt.reports.expiries.find_dealers(DECISION_WEAK_QUORUM) & winner;
                 // No backup can award an expired quote, so only successive leaders can confirm that a dealer ignores those.
-                let is_ignored =
-                    attempt.reports.unfunded_awards.find_dealers(DECISION_WEAK_QUORUM) & expired_winner != 0
-                        || (is_decisive
-                            && winner != 0
-                            && health.record_expired_award(conditions.now_ms, sender.member, *dealer));
+                let is_ignored = is_decisive
+                    && winner != 0
+                    && health.record_expired_award(conditions.now_ms, sender.member, *dealer);
                 if expired_winner != 0 {
                     // A dealer sends every venue the same quote.
                     venues = attempt.list_open_venues();
@@ -116,6 +114,7 @@ impl Progress {
                         FailedMatch::QuoteExpired,
                     ),
                 });
+                actions.extend(self.count_expired_awards(conditions, index));
                 (is_decisive || expired_winner != 0).then_some(Outcome::Expired)
             }
         };
@@ -287,11 +286,20 @@ impl Progress {
         let (Attempt { order, reports, .. }, mut actions) = (&mut self.attempts[index], Vec::new());
         let is_attributable = cause.is_attributable(conditions);
         for &dealer in order.terms.list_dealers(dealers & !reports.counted_dealers) {
-            self.history.record_failed_match(dealer, is_attributable);
-            actions.extend(is_attributable.then_some(Action::CountFailedMatch(dealer)));
+            self.history.record_failed_match(dealer, order.get_authorization().attempt, is_attributable);
+            let is_repeated = self.history.count_failed_matches(&dealer).1 > 1;
+            actions.extend(is_attributable.then_some(Action::CountFailedMatch { dealer, is_repeated }));
         }
-        reports.counted_dealers |= dealers;
+        reports.counted_dealers |= if is_attributable { dealers } else { 0 };
         actions
+    }
+
+    /// Counts each award that a correct member has reported as overdue, and a correct member as expired.
+    pub fn count_expired_awards(&mut self, conditions: &Conditions, index: usize) -> Vec<Action> {
+        let reports = &self.attempts[index].reports;
+        let dealers = reports.unfunded_awards.find_dealers(DECISION_WEAK_QUORUM)
+            & reports.expiries.find_dealers(DECISION_WEAK_QUORUM);
+        self.count_failed_matches(conditions, index, dealers, FailedMatch::IgnoredAward)
     }
 
     fn count_ignored_awards(
@@ -344,7 +352,14 @@ impl Progress {
                 history.incomplete_count += 1;
                 history.needs_early_probe =
                     (awaited_dealers & !attempt.reports.confirmed_dealers) | awarded_dealers != 0;
-                actions.extend((!conditions.is_overloaded).then_some(Action::CountOutcome(venue)));
+                // The repeats for one dealer must not use up the credits of the orders that do not wait for it.
+                let is_dealers_delay = !conditions.is_overloaded
+                    || attempt
+                        .order
+                        .terms
+                        .list_dealers(awaited_dealers)
+                        .all(|dealer| health.is_only_late_dealer(now_ms, dealer));
+                actions.extend(is_dealers_delay.then_some(Action::CountOutcome(venue)));
             }
             Outcome::Incomplete | Outcome::Unresponsive => {}
             Outcome::Busy(coordinator) => {

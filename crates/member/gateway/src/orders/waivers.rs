@@ -2,7 +2,7 @@
 
 use vireo_market::{
     messages::OverdueReport,
-    timing::{MAX_WAIT_MS, MIN_SETTLEMENT_MS, REPORT_DELAY_MS, WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS},
+    timing::{REPORT_DELAY_MS, SETTLEMENT_RESERVE_MS, WAIT_REVIEW_INTERVAL_MS},
 };
 use vireo_protocol::limits::DECISION_QUORUM;
 
@@ -17,12 +17,11 @@ use super::{
 impl Attempt {
     /// Returns when all members must ask the dealers, if reports that follow the leader's would come too late.
     pub fn find_early_probe_ms(&self) -> Option<u64> {
-        let last_waiver_ms = (self.timeout_ms + MAX_WAIT_MS)
-            .min(self.local_expiry_ms.saturating_sub(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS));
+        let waiver_ms = self.local_expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
         let probe_duration_ms = self.timeout_ms - self.sent_ms + REPORT_DELAY_MS + WAIT_REVIEW_INTERVAL_MS;
         // Most auctions end before this minimum, and then need no probe.
         let probe_ms =
-            last_waiver_ms.saturating_sub(probe_duration_ms).max(self.sent_ms + WAIT_REVIEW_INTERVAL_MS);
+            waiver_ms.saturating_sub(probe_duration_ms).max(self.sent_ms + WAIT_REVIEW_INTERVAL_MS);
         if self.plan.needs_early_probe {
             Some(self.sent_ms)
         } else {
@@ -55,6 +54,7 @@ impl Progress {
             reports.latest_reports.push((member, report, now_ms));
             actions.extend(self.review_wait(conditions, health));
         }
+        actions.extend(self.count_expired_awards(conditions, index));
         actions
     }
 
@@ -76,7 +76,10 @@ impl Progress {
             can_probe && !conditions.is_overloaded && early_probe_ms.is_some_and(|due_ms| due_ms <= now_ms);
         // The first poll, which carries no order, shows whether the dealer is silent.
         let is_probe_due = can_probe
-            && reports.first_report_ms.is_some_and(|time_ms| time_ms + WAIT_REVIEW_INTERVAL_MS <= now_ms);
+            && (awarded_dealers != 0
+                || reports
+                    .first_report_ms
+                    .is_some_and(|time_ms| time_ms + WAIT_REVIEW_INTERVAL_MS <= now_ms));
         let (earlier_waiver, mut is_probed) =
             (reports.waived_dealers, is_early_probe_due && plan.needs_early_probe);
         let mut next_review_ms = now_ms + WAIT_REVIEW_INTERVAL_MS;
@@ -86,8 +89,7 @@ impl Progress {
                 (health.is_late(now_ms, dealer), health.find_silence_ms(now_ms, dealer).is_some());
             // A slow link can delay the coordinator's own quote timeout until a short attempt has no time left.
             if awaited_dealers & mask == 0 && !(is_silent && plan.is_last && now_ms >= timeout_ms) {
-                is_probed |=
-                    is_early_probe_due && !is_late && !is_silent && health.start_probe(now_ms, *dealer);
+                is_probed |= is_early_probe_due && !is_silent && health.start_probe(now_ms, *dealer);
                 continue;
             }
             if is_late || reports.overdue.find_dealers(DECISION_QUORUM) & mask != 0 {

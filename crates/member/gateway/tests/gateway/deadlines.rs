@@ -31,6 +31,19 @@ impl Fixture {
         }
     }
 
+    /// Waits until the gateway reports that no attempt of the failed order can trade, and returns how long that took.
+    #[track_caller]
+    pub fn wait_for_cancellation(&mut self, order_id: &str) -> u64 {
+        let (start_ms, call) = (
+            self.simulation.get_time_ms(),
+            Call::GetOrder { member: parse_member(CLIENT), order_id: order_id.to_owned() },
+        );
+        while matches!(self.send_call(CLIENT, call.clone()), Ok(Reply::Order(report)) if report.status.is_cancelling)
+        {
+        }
+        self.simulation.get_time_ms() - start_ms
+    }
+
     pub fn set_venues_paused(&mut self, is_paused: bool) {
         for node in self.network.configuration.venues.iter().flat_map(|venue| venue.decision_nodes) {
             if is_paused { self.simulation.pause_node(node) } else { self.simulation.resume_node(node) }
@@ -193,11 +206,9 @@ fn cancel_a_restored_order_while_the_gateway_catches_up() {
     let mut fixture = Fixture::new_funded(8);
     fixture.set_venues_paused(true);
     fixture.submit_order(&create_long_order("a")).unwrap();
-    fixture.simulation.crash_node(get_gateway(CLIENT));
-    // The first attempt expires, and the lease does not.
-    fixture.run_for(8_000);
-    fixture.set_venues_paused(false);
+    fixture.run_for(100);
     fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.set_venues_paused(false);
 
     let call = Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
     let envelope = Envelope::new(get_gateway(CLIENT), &GatewayRequest(vec![(0, call)]));

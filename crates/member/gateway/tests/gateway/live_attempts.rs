@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_gateway::api::*;
 use vireo_market::{
-    Order, Unmatched,
+    Order,
     messages::{OrderRefusal, ToMember, ToVenue},
 };
 use vireo_protocol::{Event, rpc::LedgerRequest, wire::Envelope};
@@ -16,12 +16,15 @@ use crate::{
     deadlines::create_long_order,
     faults::{write_checkpoint, write_member_checkpoint},
     fixture::*,
+    late_quotes::{hold_messages, release_messages},
     venue_lists::set_venues,
 };
 
 /// An attempt, and the venue member to which it was sent.
 type KeptAttempt = (PublicKey, Arc<Order>);
 
+/// The wait for a no-trade result, and then for the block with the revocation.
+const MAX_CANCELLATION_MS: u64 = vireo_market::timing::MATCH_GRACE_MS + 500;
 const BUSY: OrderRefusal = OrderRefusal::Busy { retry_after_ms: 100 };
 
 /// Lets the venues acknowledge their rounds without starting an auction, and collects the attempts.
@@ -85,8 +88,9 @@ fn trade_first_attempt(mut fixture: Fixture, attempts: Rc<RefCell<Vec<KeptAttemp
     fixture.run_until(|_| attempts.borrow().iter().any(|(_, order)| order.get_authorization().attempt > 0));
 
     fixture.cancel_order("a").unwrap();
-    fixture.run_for(500);
+    fixture.run_for(MAX_CANCELLATION_MS);
     start_kept_attempts(&mut fixture, vec![first]);
+    assert!(fixture.wait_for_cancellation("a") < 1_000);
 
     matches!(fixture.wait_for_state("a", OrderStatus::is_final), OrderState::Traded(_))
 }
@@ -124,8 +128,8 @@ fn revoke_an_unanswered_attempt_whose_repeat_needs_other_notes() {
     assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
 }
 
-/// Refuses the first attempt of order "a" as busy, so that "b" takes the client's only note. Returns that attempt.
-fn pass_note_to_second_order(fixture: &mut Fixture, lifetime_ms: u64) -> KeptAttempt {
+/// Refuses the first attempt of order "a" as busy, while "b" waits for the client's only note. Returns that attempt.
+fn refuse_before_second_order(fixture: &mut Fixture, lifetime_ms: u64) -> KeptAttempt {
     fixture.prices.remove(DEALERS[0]);
     let attempts = keep_attempts(fixture);
     let create_order = |order_id| {
@@ -147,7 +151,7 @@ fn trade_an_order_that_has_taken_the_notes_of_a_cancelled_one_in_its_first_aucti
     for delay_ms in (100..200).step_by(5).chain([0, 300, 900]) {
         let mut fixture = Fixture::with_instruction_nodes(3).fund_members();
         fixture.simulation.conditions.sync_delay_ms = 30..=30;
-        pass_note_to_second_order(&mut fixture, 3_500);
+        refuse_before_second_order(&mut fixture, 3_500);
         fixture.run_for(delay_ms);
 
         fixture.cancel_order("a").unwrap();
@@ -217,7 +221,6 @@ fn refuse_no_quote_of_a_dealer_that_restarts_after_its_own_order_has_timed_out()
 }
 
 #[test]
-#[should_panic(expected = "the cancellation has voided a quote")]
 fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order_after_a_restart() {
     let mut fixture = quote_after_own_timeout(true);
     fixture.run_for(50);
@@ -232,69 +235,31 @@ fn refuse_no_quote_of_a_dealer_that_cancels_its_own_failed_order_after_a_restart
 }
 
 #[test]
-fn revoke_a_dealers_failed_order_after_a_restart_only_if_it_is_cancelled() {
-    #[derive(Debug, PartialEq)]
-    enum Step {
-        Cancel,
-        Checkpoint,
-        Restart,
-        CatchUp,
-    }
-    use Step::*;
-    for steps in [
-        &[Restart][..],
-        &[Checkpoint, Restart],
-        &[Restart, CatchUp, Checkpoint, Restart],
-        &[Cancel, Restart],
-        &[Cancel, Checkpoint, Restart],
-        &[Checkpoint, Cancel, Restart],
-        &[Restart, Cancel],
-        &[Restart, CatchUp, Cancel],
-        &[Restart, CatchUp, Cancel, Restart],
-    ] {
-        let (mut fixture, gateway) = (time_out_dealer_order(), get_gateway(DEALERS[1]));
-        let count_payments =
-            |fixture: &Fixture| fixture.count_events(|event| matches!(event, Event::PaymentApplied(_)));
-        fixture.run_for(100);
-        let payment_count = count_payments(&fixture);
-        // Only the last process reaches the ledger with a revocation.
-        let last_restart_index = steps.iter().rposition(|step| *step == Restart).unwrap();
-        fixture.simulation.set_message_filter(move |sender, envelope| {
-            *sender != gateway || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
-        });
+fn revoke_no_attempt_whose_auction_has_timed_out() {
+    let (mut fixture, gateway) = (time_out_dealer_order(), get_gateway(DEALERS[1]));
+    let count_payments =
+        |fixture: &Fixture| fixture.count_events(|event| matches!(event, Event::PaymentApplied(_)));
+    let payment_count = count_payments(&fixture);
 
-        for (index, step) in steps.iter().enumerate() {
-            match step {
-                Cancel => {
-                    let call_id = start_dealer_cancellation(&mut fixture);
-                    fixture.wait_for_reply(call_id).unwrap();
-                }
-                Checkpoint => {
-                    write_member_checkpoint(&mut fixture, DEALERS[1]);
-                    fixture.simulation.prune_log(gateway);
-                }
-                Restart => fixture.simulation.restart_node(gateway),
-                CatchUp => fixture.run_for(600),
-            }
-            if index == last_restart_index {
-                fixture.simulation.set_message_filter(|_, _| true);
-            }
+    for has_checkpoint in [false, true] {
+        let call_id = start_dealer_cancellation(&mut fixture);
+        fixture.wait_for_reply(call_id).unwrap();
+        if has_checkpoint {
+            write_member_checkpoint(&mut fixture, DEALERS[1]);
+            fixture.simulation.prune_log(gateway);
         }
-        fixture.run_for(1_500);
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(2_500);
 
-        assert_eq!(
-            count_payments(&fixture) - payment_count,
-            usize::from(steps.contains(&Cancel)),
-            "{steps:?}"
-        );
+        assert_eq!(count_payments(&fixture), payment_count, "has_checkpoint {has_checkpoint}");
     }
 }
 
-/// Cancels "a" while "b" holds its note without a quote. Returns whether "a" trades if it is started after `delay_ms`.
-fn trade_attempt_on_taken_note(delay_ms: u64) -> bool {
+/// Cancels "a" while "b" waits for its note. Returns whether "a" trades if it is started after `delay_ms`.
+fn trade_refused_attempt(delay_ms: u64) -> bool {
     let mut fixture = Fixture::new_funded(3);
     let prices = std::mem::take(&mut fixture.prices);
-    let first = pass_note_to_second_order(&mut fixture, 60_000);
+    let first = refuse_before_second_order(&mut fixture, 60_000);
     fixture.run_for(300);
 
     fixture.cancel_order("a").unwrap();
@@ -306,14 +271,49 @@ fn trade_attempt_on_taken_note(delay_ms: u64) -> bool {
 }
 
 #[test]
-fn revoke_an_attempt_once_another_order_has_released_its_notes() {
-    assert!(!trade_attempt_on_taken_note(2_000), "the cancelled order traded");
+fn trade_no_cancelled_order_whose_notes_another_order_waits_for() {
+    for delay_ms in [300, 2_000] {
+        assert!(!trade_refused_attempt(delay_ms), "the cancelled order traded, with delay_ms {delay_ms}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the cancelled order traded")]
-fn trade_no_cancelled_order_while_another_order_holds_its_notes() {
-    assert!(!trade_attempt_on_taken_note(300), "the cancelled order traded");
+fn cancel_a_running_auction_without_a_payment_and_report_when_no_attempt_can_trade() {
+    let mut fixture = Fixture::with_quote_timeout(7, 10_000).fund_members();
+    fixture.prices.remove(DEALERS[0]);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_for(500);
+    let payment_count = fixture.count_events(|event| matches!(event, Event::PaymentApplied(_)));
+
+    fixture.cancel_order("a").unwrap();
+
+    assert!(fixture.wait_for_cancellation("a") < 200);
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), [11 * MILLION, 0, 0, 0]);
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Cancelled);
+    let flags =
+        fixture.list_order_statuses("a").into_iter().map(|status| (status.is_cancelling, status.is_final()));
+    assert_eq!(Vec::from_iter(flags), [(true, false), (false, false), (false, true)]);
+    assert_eq!(fixture.count_events(|event| matches!(event, Event::PaymentApplied(_))), payment_count);
+}
+
+#[test]
+fn trade_an_order_that_is_cancelled_just_after_its_award() {
+    let mut fixture = Fixture::with_instruction_nodes(8).fund_members();
+    let fundings =
+        hold_messages(&mut fixture, |_, envelope| matches!(envelope.decode(), Ok(ToVenue::Fundings(_))));
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.run_until(|_| !fundings.borrow().is_empty());
+
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(900);
+    release_messages(&mut fixture, &fundings);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    let is_failed = |status: &&OrderStatus| matches!(status.state, OrderState::Failed { .. });
+    assert!(
+        fixture.list_order_statuses("a").into_iter().filter(is_failed).all(|status| status.is_cancelling)
+    );
+    assert_eq!(fixture.count_refusals(), 0);
 }
 
 #[test]
@@ -332,6 +332,7 @@ fn trade_no_attempt_whose_auction_a_member_repeats_after_its_no_trade_result() {
     DEALERS.into_iter().for_each(|dealer| drop(set_venues(&mut fixture, dealer, &[0, 1]).unwrap()));
 
     // The coordinator forgets the declines, as a lying one can.
+    fixture.simulation.wipe_node(first.0);
     fixture.simulation.restart_node(first.0);
     fixture.run_for(1_000);
     start_kept_attempts(&mut fixture, vec![first]);
@@ -342,8 +343,8 @@ fn trade_no_attempt_whose_auction_a_member_repeats_after_its_no_trade_result() {
 
 /// Ends the attempts of three orders in random ways, cancels some orders, and then starts the attempts that were sent.
 ///
-/// Returns how many of the cancelled orders' attempts it has started, and how many were sent.
-fn check_cancellations(seed: u64) -> (usize, usize) {
+/// Returns the number of the cancelled orders' attempts.
+fn check_cancellations(seed: u64) -> usize {
     let (mut fixture, mut rng) = (Fixture::new_funded(seed), ChaCha12Rng::seed_from_u64(seed));
     fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION; 8]);
     let (attempts, order_ids) = (keep_attempts(&mut fixture), ["a", "b", "c"]);
@@ -357,15 +358,12 @@ fn check_cancellations(seed: u64) -> (usize, usize) {
         let new_attempts = attempts.borrow()[visited_count..].to_vec();
         visited_count += new_attempts.len();
         for attempt in &new_attempts {
-            let refusal = match rng.random_range(0..7) {
+            let refusal = match rng.random_range(0..8) {
                 0..3 => BUSY,
                 3 => OrderRefusal::Invalid { reason: String::new() },
                 4 => OrderRefusal::QuoteExpired { dealer },
-                5 => {
-                    let result = (compute_digest(&fixture, &attempt.1), Unmatched::Timeout);
-                    send_from_quorum(&mut fixture, &attempt.0, ToMember::Unmatched(vec![result]));
-                    continue;
-                }
+                5 => OrderRefusal::Incomplete,
+                6 => OrderRefusal::ResponseExpired { dealers: 1 },
                 _ => continue,
             };
             refuse_attempt(&mut fixture, attempt, refusal);
@@ -389,22 +387,11 @@ fn check_cancellations(seed: u64) -> (usize, usize) {
     if rng.random_ratio(1, 3) {
         fixture.simulation.restart_node(get_gateway(CLIENT));
     }
-    fixture.run_for(1_000);
-    let mut attempts = attempts.take();
-    let is_cancelled = |order: &Order| cancelled_ids.contains(order.request.terms.reference.as_str());
-    // See `trade_no_cancelled_order_while_another_order_holds_its_notes`. An open order holds the notes of its latest attempt.
-    let held_notes: Vec<_> = (order_ids.into_iter().filter(|order_id| !cancelled_ids.contains(order_id)))
-        .filter(|order_id| get_state(&mut fixture, order_id) == OrderState::Open)
-        .filter_map(|order_id| attempts.iter().rfind(|(_, order)| order.request.terms.reference == order_id))
-        .flat_map(|(_, order)| order.get_authorization().inputs.clone())
-        .collect();
-    let count_cancelled =
-        |attempts: &[KeptAttempt]| attempts.iter().filter(|(_, order)| is_cancelled(order)).count();
-    let sent_count = count_cancelled(&attempts);
-    attempts.retain(|(_, order)| {
-        !is_cancelled(order) || !order.get_authorization().inputs.iter().all(|note| held_notes.contains(note))
-    });
-    let started_count = count_cancelled(&attempts);
+    fixture.run_for(MAX_CANCELLATION_MS);
+    let attempts = attempts.take();
+    let is_cancelled =
+        |(_, order): &&KeptAttempt| cancelled_ids.contains(order.request.terms.reference.as_str());
+    let started_count = attempts.iter().filter(is_cancelled).count();
     start_kept_attempts(&mut fixture, attempts);
     fixture.run_for(8_000);
 
@@ -412,7 +399,7 @@ fn check_cancellations(seed: u64) -> (usize, usize) {
         let state = get_state(&mut fixture, order_id);
         assert!(matches!(state, OrderState::Failed { .. }), "seed {seed}: {order_id} is {state:?}");
     }
-    (started_count, sent_count)
+    started_count
 }
 
 fn get_state(fixture: &mut Fixture, order_id: &str) -> OrderState {
@@ -425,14 +412,9 @@ fn get_state(fixture: &mut Fixture, order_id: &str) -> OrderState {
 
 #[test]
 fn trade_no_attempt_of_a_cancelled_order_however_it_has_ended() {
-    let (started_count, sent_count) = (0..40)
-        .map(check_cancellations)
-        .fold((0, 0), |total, counts| (total.0 + counts.0, total.1 + counts.1));
+    let started_count: usize = (0..40).map(check_cancellations).sum();
 
-    assert!(
-        started_count >= 400 && 10 * started_count >= 9 * sent_count,
-        "started {started_count} of {sent_count}"
-    );
+    assert!(started_count >= 400, "started_count {started_count}");
 }
 
 #[test]

@@ -29,7 +29,7 @@ fn limit_an_order_by_its_collar_and_fund_it_no_further() {
 
 #[test]
 fn end_an_order_in_the_same_way_whatever_the_dealers_answer() {
-    for (cash, expected) in [(MILLION / 2, Failure::Unfunded), (MILLION * 105 / 100, Failure::NoTrade)] {
+    for (cash, expected) in [(MILLION * 9 / 10, Failure::Unfunded), (MILLION * 105 / 100, Failure::NoTrade)] {
         // The dealers decline, quote beyond the client's funds, or quote outside its limit.
         for (holding, price) in [(1, "110"), (MILLION, "110"), (MILLION, "130")] {
             let mut fixture = Fixture::new(2);

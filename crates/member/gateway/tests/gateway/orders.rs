@@ -135,8 +135,9 @@ fn settle_a_package_on_two_paths_once() {
     assert_eq!(fixture.events.iter().filter(|event| matches!(event.kind, EventKind::Request(_))).count(), 2);
 }
 
-/// Returns the network after a burst of orders for 78% of the best dealer's holding, all of which it must win.
-fn serve_burst() -> Fixture {
+/// The orders are for 78% of the best dealer's holding.
+#[test]
+fn refuse_no_instruction_of_a_burst_on_single_notes() {
     const ORDER_COUNT: u64 = 12;
     let mut fixture = Fixture::new_funded(9);
     let order_ids: Vec<_> = (0..ORDER_COUNT).map(|index| index.to_string()).collect();
@@ -147,24 +148,7 @@ fn serve_burst() -> Fixture {
 
     order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
     assert_eq!(fixture.get_balance(CLIENT, BOND_ID), [78 * MILLION / 10, 0, 0, 0]);
-    fixture
-}
-
-#[test]
-#[should_panic(expected = "the quotes of the burst collide")]
-fn refuse_no_instruction_of_a_burst_on_single_notes() {
-    assert_eq!(serve_burst().count_refusals(), 0, "the quotes of the burst collide");
-}
-
-#[test]
-fn serve_a_burst_from_single_notes_at_the_best_quote() {
-    let fixture = serve_burst();
-
-    // First quotes exceed their leased notes and can collide. A retry must not.
-    assert_eq!(
-        fixture.count_events(|event| matches!(event, Event::InstructionRefused { attempt: 1.., .. })),
-        0
-    );
+    assert_eq!(fixture.count_refusals(), 0);
 }
 
 #[test]
@@ -250,4 +234,51 @@ fn trade_a_short_lived_order_while_a_small_one_is_open_on_the_only_note() {
 
     assert!(fixture.count_trades() > 1, "the first order has not traded");
     assert_eq!(fixture.count_trades(), 3, "the first order holds the only note");
+}
+
+#[test]
+fn fail_a_buy_below_its_cash_at_the_collars_lower_bound_without_an_auction() {
+    // The collar is from 80 to 120.
+    for (price, shortfall, limit, is_traded) in
+        [("80", 0, None, true), ("80", 1, None, false), ("70", 0, Some("79"), true)]
+    {
+        let mut fixture = Fixture::new(12);
+        fixture.deposit_notes(CLIENT, "USD", &[fixture.compute_cash(MILLION, price) - shortfall]);
+        fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION]);
+        fixture.prices.insert(DEALERS[1], price);
+        let mut order = create_order("a", MILLION, Mode::Proven);
+        order.lines[0].limit_price = limit.map(|limit| fixture.get_bond().parse_price(limit).unwrap());
+
+        fixture.submit_order(&order).unwrap();
+
+        let state = fixture.wait_for_state("a", OrderStatus::is_final);
+        let is_asked = fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_)));
+        assert_eq!((state == create_failure(Failure::Unfunded, true), is_asked), (!is_traded, is_traded));
+        assert_eq!(fixture.count_trades(), usize::from(is_traded));
+    }
+}
+
+#[test]
+fn show_how_far_an_expired_order_has_come() {
+    for expected in [OrderPhase::Queued, OrderPhase::Reserving, OrderPhase::Auctioning, OrderPhase::Matched] {
+        let mut fixture = Fixture::new_funded(13);
+        match expected {
+            OrderPhase::Queued => {
+                fixture.committee.set_halted(true);
+                fixture.run_for(4_000);
+            }
+            OrderPhase::Reserving | OrderPhase::Auctioning => fixture.set_venues_paused(true),
+            OrderPhase::Matched => fixture.is_instructing = false,
+        }
+        if expected == OrderPhase::Reserving {
+            fixture.submit_order(&create_order("holder", MILLION, Mode::Proven)).unwrap();
+        }
+
+        fixture
+            .submit_order(&NewOrder { lifetime_ms: Some(4_000), ..create_order("a", MILLION, Mode::Proven) })
+            .unwrap();
+
+        assert_eq!(fixture.wait_for_state("a", |_| true), create_failure(Failure::Expired, false));
+        assert_eq!(fixture.list_order_statuses("a")[0].last_phase, Some(expected));
+    }
 }

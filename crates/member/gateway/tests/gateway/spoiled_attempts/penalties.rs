@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_gateway::api::*;
-use vireo_market::MarketChange;
+use vireo_market::{MarketChange, messages::ToVenue};
 use vireo_protocol::{Event, Mode, rpc::LedgerRequest, wire::Envelope};
 use vireo_prover::testing::BOND_ID;
 
@@ -34,24 +34,7 @@ pub(super) fn withhold_submissions(fixture: &mut Fixture) -> Rc<RefCell<Vec<Enve
 }
 
 #[test]
-fn keep_asking_a_dealer_that_can_fill_only_one_of_two_simultaneous_orders() {
-    let mut fixture = Fixture::new_funded(1);
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);
-    for round in 0..10 {
-        for index in 0..2 {
-            let order = create_slow_order(&mut fixture, &format!("{round}-{index}"), 6 * MILLION);
-            fixture.start_order(&order);
-        }
-        fixture.run_for(3_000);
-        fixture.deposit_notes(DEALERS[1], BOND_ID, &[6 * MILLION]);
-    }
-
-    check_best_quote_wins(&mut fixture);
-    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (11, 10));
-}
-
-#[test]
-fn refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding() {
+fn refuse_no_quote_while_overlapping_orders_buy_a_whole_holding() {
     for interval_ms in [0, 50, 150] {
         let mut fixture = Fixture::new_funded(2);
         fixture.deposit_notes(CLIENT, "USD", &[MILLION; 20]);
@@ -63,14 +46,12 @@ fn refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding() {
 
         (0..20).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
 
-        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., .. });
-        assert!(fixture.count_refusals() > 0);
-        assert_eq!(fixture.count_events(is_repeated), 0, "interval_ms {interval_ms}");
+        assert_eq!(fixture.count_refusals(), 0, "interval_ms {interval_ms}");
     }
 }
 
 #[test]
-fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout() {
+fn refuse_no_quote_of_a_dealer_that_answers_just_before_the_quote_timeout() {
     for (seed, delay_ms) in (5..9).flat_map(|seed| [850, 900, 950].map(|delay_ms| (seed, delay_ms))) {
         let mut fixture = Fixture::new_funded(seed);
         fixture.deposit_notes(CLIENT, "USD", &[3 * MILLION; 4]);
@@ -107,10 +88,9 @@ fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeo
         }
 
         // A second decision of an attempt that has traded is refused as a duplicate, which costs its dealer nothing.
-        let is_repeated = |event: &Event| matches!(event, Event::InstructionRefused { attempt: 1.., refusal, .. } if *refusal != vireo_protocol::Refusal::DuplicateNullifier);
-        assert!(fixture.count_refusals() > 0);
+        let is_counted = |event: &Event| matches!(event, Event::InstructionRefused { refusal, .. } if *refusal != vireo_protocol::Refusal::DuplicateNullifier);
         assert_eq!(
-            (fixture.count_trades(), fixture.count_events(is_repeated)),
+            (fixture.count_trades(), fixture.count_events(is_counted)),
             (4, 0),
             "seed {seed}, delay_ms {delay_ms}"
         );
@@ -118,19 +98,12 @@ fn refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeo
 }
 
 #[test]
-fn keep_the_best_quote_while_a_cancelled_repeat_reserves_the_dealers_holding() {
+fn keep_the_best_quote_after_a_cancelled_order_for_the_dealers_whole_holding() {
     let mut fixture = Fixture::new_funded(3);
-    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 2]);
-    let order = create_slow_order(&mut fixture, "large", 9 * MILLION);
+    fixture.deposit_notes(CLIENT, "USD", &[13 * MILLION]);
+    let order = create_slow_order(&mut fixture, "large", 10 * MILLION);
     fixture.start_order(&order);
-    fixture.run_for(200);
-    let dealers = vec![parse_member(DEALERS[1])];
-    fixture.start_order(&NewOrder { dealers, ..create_order("small", 3 * MILLION, Mode::Proven) });
-    fixture.wait_for_settlement("small", DEALERS[1]);
-    fixture.deposit_notes(DEALERS[1], BOND_ID, &[2 * MILLION]);
-    fixture.run_until(|fixture| fixture.count_refusals() == 1);
-    fixture.run_for(400);
-    assert_eq!(fixture.get_balance(DEALERS[1], BOND_ID), [0, 9 * MILLION, 0, 0]);
+    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
 
     fixture.cancel_order("large").unwrap();
 
@@ -235,14 +208,13 @@ fn count_collisions(note_count: usize, times_ms: &[u64]) -> usize {
 }
 
 #[test]
-fn split_a_free_note_instead_of_reusing_the_lease_of_an_open_auction() {
+fn refuse_no_quote_of_overlapping_orders_on_few_notes() {
     assert_eq!(count_collisions(6, &[0, 50, 100, 150, 600, 660, 720, 780]), 0);
 }
 
 #[test]
-#[should_panic(expected = "the quotes share the only note")]
 fn refuse_no_quote_of_two_small_orders_on_a_single_note() {
-    assert_eq!(count_collisions(1, &[0, 600]), 0, "the quotes share the only note");
+    assert_eq!(count_collisions(1, &[0, 600]), 0);
 }
 
 #[test]
@@ -279,13 +251,9 @@ fn expire_the_refused_quote_of_a_dealer_that_wins_the_repeated_auction() {
     assert!(fixture.list_quote_states(DEALERS[1]).ends_with(&[QuoteState::Matched, QuoteState::Expired]));
 }
 
-/// Returns the number of refusals until a dealer's order and its quote on the same note have both traded.
-fn count_hedge_refusals(is_announcement_delivered: bool) -> usize {
+#[test]
+fn refuse_no_order_of_a_dealer_whose_own_quote_needs_its_note() {
     let mut fixture = Fixture::with_instruction_nodes(9).fund_members();
-    fixture.simulation.set_message_filter(move |_, envelope| {
-        is_announcement_delivered
-            || !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Waivers(_)))
-    });
     fixture.deposit_notes(DEALERS[0], "USD", &[2 * MILLION]);
     // The test holds the gateway key of `dealer-2`, whose silence keeps the auction open after the first quote.
     let dealers = vec![parse_member(DEALERS[0]), parse_member("dealer-2")];
@@ -299,35 +267,35 @@ fn count_hedge_refusals(is_announcement_delivered: bool) -> usize {
 
     fixture.wait_for_settlement("a", DEALERS[1]);
     fixture.wait_for_settlement("hedge", DEALERS[0]);
-    fixture.count_refusals()
+    assert_eq!(fixture.count_refusals(), 0);
 }
 
-#[test]
-fn refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note() {
-    assert_eq!(count_hedge_refusals(true), 0);
-}
-
-#[test]
-#[should_panic(expected = "the refusal counts against the hedging dealer")]
-fn refuse_no_order_of_a_hedging_dealer_whose_coordinator_misses_its_announcement() {
-    assert_eq!(count_hedge_refusals(false), 0, "the refusal counts against the hedging dealer");
-}
-
-#[test]
-#[should_panic(expected = "the refusal counts against the client")]
-fn refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation() {
-    let mut fixture = Fixture::new_funded(4);
-    fixture.simulation.set_message_filter(|_, envelope| {
-        !matches!(envelope.decode(), Ok(vireo_market::messages::ToVenue::Waivers(_)))
+/// Cancels an order that has a quote, while no waiver reaches its venue. Returns the number of refused instructions.
+fn count_refusals_without_waivers(mut fixture: Fixture) -> usize {
+    fixture.simulation.set_message_filter(|_, envelope| match envelope.decode() {
+        Ok(ToVenue::Poll { overdue_orders, .. }) => overdue_orders.is_empty(),
+        message => !matches!(message, Ok(ToVenue::Waivers(_))),
     });
     let order = create_slow_order(&mut fixture, "a", MILLION);
     fixture.submit_order(&order).unwrap();
     fixture.run_for(300);
 
     fixture.cancel_order("a").unwrap();
-    fixture.run_for(3_000);
+    fixture.run_for(fixture.network.market.quote_timeout_ms + 2_000);
+    fixture.count_refusals()
+}
 
-    assert_eq!(fixture.count_refusals(), 0, "the refusal counts against the client");
+#[test]
+fn refuse_no_match_of_a_client_whose_coordinator_misses_its_cancellation() {
+    assert_eq!(count_refusals_without_waivers(Fixture::new_funded(4)), 0);
+}
+
+#[test]
+#[should_panic(expected = "the refusal counts against the client")]
+fn refuse_no_match_of_a_client_whose_whole_venue_misses_its_cancellation_in_a_long_auction() {
+    let fixture = Fixture::with_quote_timeout(4, 10_000).fund_members();
+
+    assert_eq!(count_refusals_without_waivers(fixture), 0, "the refusal counts against the client");
 }
 
 #[test]

@@ -1,14 +1,14 @@
-//! A repeated quote gets exclusive notes, also if the request of the refused quote has expired by then.
+//! Overlapping orders do not collide on the only note of a dealer that answers late in a long quote timeout.
 
 use std::collections::VecDeque;
 
 use vireo_gateway::api::*;
-use vireo_protocol::{Event, Mode, Refusal};
+use vireo_protocol::Mode;
 
-use crate::{fixture::*, late_quotes::create_overloaded_fixture};
+use crate::fixture::*;
 
 /// Sends overlapping orders to a slow dealer with one note, whose gateway restarts at `restart_ms`.
-fn check_repeated_quotes(restart_ms: Option<u64>) {
+fn check_overlapping_quotes(restart_ms: Option<u64>) {
     const ORDER_COUNT: usize = 4;
     const ANSWER_DELAY_MS: u64 = 8_500;
     let mut fixture = Fixture::with_quote_timeout(5, 10_000).fund_members();
@@ -38,35 +38,16 @@ fn check_repeated_quotes(restart_ms: Option<u64>) {
         }
     }
 
-    let is_repeated = |event: &Event| {
-        matches!(event, Event::InstructionRefused { attempt: 1.., refusal: Refusal::DealerInputSpent, .. })
-    };
-    assert!(fixture.count_refusals() > 0);
-    assert_eq!(fixture.count_events(is_repeated), 0, "a repeated quote is refused");
+    assert_eq!(fixture.count_refusals(), 0);
     (0..ORDER_COUNT).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
 }
 
 #[test]
-fn refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired() {
-    check_repeated_quotes(None);
+fn refuse_no_quote_of_a_dealer_that_answers_late_in_a_long_quote_timeout() {
+    check_overlapping_quotes(None);
 }
 
 #[test]
-#[should_panic(expected = "a repeated quote is refused")]
-fn refuse_no_repeated_quote_of_a_dealer_whose_gateway_restarts_after_the_first_refusal() {
-    check_repeated_quotes(Some(10_000));
-}
-
-#[test]
-#[should_panic(expected = "a worse quote has won")]
-fn keep_the_best_quote_of_a_dealer_whose_notes_are_refused_six_times_under_overload() {
-    let mut fixture = create_overloaded_fixture();
-    super::spoil_quotes(&mut fixture, 6);
-
-    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-
-    let OrderState::Traded(trade) = fixture.wait_for_state("a", OrderStatus::is_final) else {
-        panic!("the order has failed")
-    };
-    assert_eq!(trade.counterparty, Some(parse_member(DEALERS[1])), "a worse quote has won");
+fn refuse_no_quote_of_a_slow_dealer_whose_gateway_restarts_around_its_awards() {
+    [8_600, 8_700, 10_000].into_iter().for_each(|restart_ms| check_overlapping_quotes(Some(restart_ms)));
 }

@@ -1,0 +1,184 @@
+//! A dealer that does not stand by its best quote is counted and left out. One that sells out is not.
+
+use std::{cell::Cell, rc::Rc};
+
+use vireo_gateway::api::*;
+use vireo_market::{
+    UnsignedResponse,
+    messages::{ToMember, ToVenue},
+};
+use vireo_protocol::{Mode, Side, wire::Envelope};
+use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
+
+use crate::{fixture::*, modified_gateway::AwardAnswer};
+
+fn count_requests(fixture: &Fixture, dealer: &str, order_id: &str) -> usize {
+    let is_request = |event: &&MemberEvent| {
+        event.member.as_str() == dealer
+            && matches!(&event.kind, EventKind::Request(request) if request.reference == order_id)
+    };
+    fixture.events.iter().filter(is_request).count()
+}
+
+/// Trades `order_count` orders with the rival, 3 s apart. Returns how often each has asked the best dealer.
+fn trade_with_rival(fixture: &mut Fixture, order_count: usize) -> Vec<usize> {
+    let trade_order = |index: usize| {
+        let order_id = index.to_string();
+        fixture.start_order(&create_order(&order_id, MILLION / 10, Mode::Proven));
+        fixture.wait_for_settlement(&order_id, DEALERS[0]);
+        fixture.run_for(3_000);
+        count_requests(fixture, DEALERS[1], &order_id)
+    };
+    (0..order_count).map(trade_order).collect()
+}
+
+#[test]
+fn exclude_a_dealer_that_ignores_awards() {
+    for quote_timeout_ms in [1_000, 5_000] {
+        let mut fixture = Fixture::with_quote_timeout(1, quote_timeout_ms).fund_members();
+        fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
+
+        assert_eq!(trade_with_rival(&mut fixture, 3), [2, 1, 0], "quote_timeout_ms {quote_timeout_ms}");
+    }
+}
+
+#[test]
+fn exclude_a_dealer_that_ignores_the_awards_of_short_lived_orders() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
+
+    let request_counts = ["a", "b", "c", "d"].map(|order_id| {
+        fixture.start_order(&NewOrder {
+            lifetime_ms: Some(4_000),
+            ..create_order(order_id, MILLION, Mode::Proven)
+        });
+        fixture.wait_for_settlement(order_id, DEALERS[0]);
+        fixture.run_for(2_000);
+        count_requests(&fixture, DEALERS[1], order_id)
+    });
+
+    assert_eq!(request_counts, [1, 1, 1, 0]);
+}
+
+#[test]
+fn exclude_a_dealer_whose_ignored_awards_expire_before_a_backup_can_repeat_them() {
+    let mut fixture = Fixture::new_funded(3);
+    let committee = fixture.committee.clone();
+    let shorten_quote = move |quote: &mut vireo_market::Quote| {
+        quote.expiry_ms = committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + 1_900;
+    };
+    fixture.modify_dealer(DEALERS[1], shorten_quote, |_| AwardAnswer::Ignore);
+
+    let request_counts = trade_with_rival(&mut fixture, 3);
+
+    assert!(request_counts.iter().sum::<usize>() <= 5 && request_counts[2] == 0, "{request_counts:?}");
+}
+
+/// Makes the best dealer ignore the awards of the first member that asks it, and decline to all others.
+#[test]
+fn exclude_a_dealer_that_ignores_an_award_and_declines_to_the_backups() {
+    let (mut fixture, gateway) = (Fixture::new_funded(4), get_gateway(DEALERS[1]));
+    let (keys, mut first_members) = (derive_test_keys(DEALERS[1]), std::collections::BTreeMap::new());
+    fixture.simulation.set_message_filter(move |sender, envelope| match envelope.decode() {
+        Ok(ToVenue::Responses(mut responses)) if *sender == gateway => {
+            for (digest, response) in &mut responses {
+                if *first_members.entry(*digest).or_insert(envelope.peer) != envelope.peer {
+                    let award_deadline_ms = response.get_award_deadline_ms().unwrap();
+                    *response =
+                        UnsignedResponse::Decline { award_deadline_ms }.sign(&keys.signing_key, *digest);
+                }
+            }
+            *envelope = Envelope::new(envelope.peer, &ToVenue::Responses(responses));
+            true
+        }
+        message => !(*sender == gateway && matches!(message, Ok(ToVenue::Fundings(_)))),
+    });
+
+    assert_eq!(trade_with_rival(&mut fixture, 4), [1, 1, 1, 0]);
+}
+
+#[test]
+fn exclude_a_dealer_that_signs_false_shortfalls_only_from_the_orders_for_their_asset() {
+    let mut fixture = Fixture::new_funded(5);
+    fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Shortfall);
+
+    assert_eq!(trade_with_rival(&mut fixture, 7), [1, 1, 1, 1, 1, 1, 0]);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    let mut order = create_order("sale", MILLION / 10, Mode::Proven);
+    order.lines[0].side = Side::Sell;
+    fixture.start_order(&order);
+    fixture.wait_for_settlement("sale", DEALERS[0]);
+    assert_eq!(count_requests(&fixture, DEALERS[1], "sale"), 1);
+}
+
+#[test]
+fn exclude_no_dealer_that_sells_out() {
+    let mut fixture = Fixture::new(6);
+    fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);
+    // Each auction then lasts the quote timeout, so the dealer quotes for both orders of a round.
+    fixture.prices.remove(DEALERS[0]);
+    let shortfall_count = Rc::new(Cell::new(0));
+    let counter = shortfall_count.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        counter.update(|count| count + usize::from(matches!(envelope.decode(), Ok(ToMember::Shortfalls(_)))));
+        true
+    });
+
+    for round in 0..10 {
+        fixture.deposit_notes(DEALERS[1], BOND_ID, &[6 * MILLION]);
+        for index in 0..2 {
+            fixture.start_order(&create_order(&format!("{round}-{index}"), 6 * MILLION, Mode::Proven));
+        }
+        fixture.run_for(3_000);
+    }
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (10, 0));
+    assert!(shortfall_count.get() >= 10 * 5, "shortfall_count {}", shortfall_count.get());
+}
+
+#[test]
+fn exclude_no_dealer_on_the_word_of_two_members() {
+    let (mut fixture, dealer) = (Fixture::new_funded(7), derive_test_key(DEALERS[1]));
+    let network_id = *fixture.network.configuration.get_network_id();
+    fixture.prices.remove(DEALERS[0]);
+    fixture.simulation.take_recorded_messages(vireo_protocol::wire::Channel::ToVenue);
+
+    // No order trades, so nothing offsets a counted report.
+    for index in 0..8 {
+        let mut order = create_order(&index.to_string(), MILLION, Mode::Proven);
+        order.lines[0].limit_price = fixture.get_bond().parse_price("99").ok();
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(200);
+        let sent_messages = fixture.simulation.take_recorded_messages(vireo_protocol::wire::Channel::ToVenue);
+        let find_order = |envelope: &Envelope| match envelope.decode() {
+            Ok(ToVenue::Orders { orders, .. }) => orders.first().cloned(),
+            _ => None,
+        };
+        let order = sent_messages.iter().find_map(find_order).unwrap();
+        let (order_digest, venue) =
+            (order.get_authorization().compute_digest(&network_id), order.get_authorization().venues[0]);
+        let signature = derive_test_keys(CLIENT).signing_key.sign(&order_digest);
+        let responses = [1, 2].map(|byte| (vireo_crypto::Digest([byte; 32]), signature));
+        let dealers = order.terms.get_dealer_mask(&dealer);
+        for message in [
+            ToMember::Shortfalls(vec![(order_digest, dealer); 3]),
+            ToMember::Equivocation(Box::new(vireo_market::Equivocation { order_digest, dealer, responses })),
+            ToMember::Overdue(vec![
+                vireo_market::messages::OverdueReport {
+                    order_digest,
+                    dealers,
+                    is_awarded: true
+                };
+                5
+            ]),
+        ] {
+            for liar in [5, 6].map(|index| get_decision_node(venue, index)) {
+                fixture.simulation.send_message(liar, Envelope::new(get_gateway(CLIENT), &message));
+            }
+        }
+        fixture.run_for(3_000);
+
+        assert_eq!(count_requests(&fixture, DEALERS[1], &index.to_string()), 1, "order {index}");
+    }
+}

@@ -1,0 +1,164 @@
+//! A client's gateway waives a dealer only on the word of five members, and then no dealer can stop its orders.
+
+use std::{cell::Cell, rc::Rc};
+
+use vireo_gateway::api::*;
+use vireo_market::messages::{SilentDealer, ToMember, ToVenue};
+use vireo_protocol::{
+    Mode,
+    wire::{Channel, Envelope},
+};
+use vireo_prover::testing::{BOND_ID, derive_test_key};
+
+use crate::{
+    deadlines::create_long_order,
+    fixture::*,
+    late_quotes::{hold_messages, hold_venue_messages, release_messages},
+    venue_lists::set_venues,
+};
+
+fn create_short_order(order_id: &str, lifetime_ms: u64) -> NewOrder {
+    NewOrder { lifetime_ms: Some(lifetime_ms), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+#[test]
+fn trade_beside_an_unresponsive_gateway_under_overload() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 3]);
+    fixture.submit_order(&create_long_order("first")).unwrap();
+    fixture.wait_for_settlement("first", DEALERS[1]);
+    let (client, dealer, start_ms) =
+        (get_gateway(CLIENT), get_gateway(DEALERS[1]), fixture.simulation.get_time_ms());
+
+    // Every member's messages to the client are up to 450 ms late, which is an overload.
+    for step in 0.. {
+        if [0, 3, 6].contains(&step) {
+            fixture.start_order(&create_long_order(&step.to_string()));
+        }
+        let messages = hold_messages(&mut fixture, move |sender, envelope| {
+            (*sender == dealer && envelope.channel == Channel::ToVenue)
+                || (envelope.peer == client && envelope.channel == Channel::ToMember)
+        });
+        fixture.run_for(450);
+        messages.borrow_mut().retain(|(sender, _)| *sender != dealer);
+        release_messages(&mut fixture, &messages);
+        if fixture.count_trades() == 4 {
+            break;
+        }
+        let elapsed_ms = fixture.simulation.get_time_ms() - start_ms;
+        assert!(
+            elapsed_ms > 60_000 || fixture.count_trades() == 1,
+            "a waiver precedes the end of the budget"
+        );
+        assert!(elapsed_ms < 110_000, "the dealer has stopped the orders");
+    }
+
+    ["0", "3", "6"].into_iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[0])));
+}
+
+#[test]
+fn keep_the_best_quote_although_two_members_report_it_overdue() {
+    for lifetime_ms in [3_000, 7_000, 30_000] {
+        let mut fixture = Fixture::new_funded(2);
+        set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+        // All members report the dealer, which then responds in time again.
+        let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+        fixture.start_order(&create_long_order("late"));
+        fixture.run_for(3_500);
+        release_messages(&mut fixture, &messages);
+        fixture.wait_for_settlement("late", DEALERS[1]);
+        fixture.start_order(&create_long_order("timely"));
+        fixture.wait_for_settlement("timely", DEALERS[1]);
+
+        // The leader and its successor never ask the dealer, and list it as silent.
+        let (liars, gateway) = ([0, 1].map(|index| get_decision_node(0, index)), get_gateway(DEALERS[1]));
+        let waiver_count = Rc::new(Cell::new(0));
+        let counter = waiver_count.clone();
+        fixture.simulation.set_message_filter(move |sender, envelope| {
+            counter.update(|count| count + usize::from(matches!(envelope.decode(), Ok(ToVenue::Waivers(_)))));
+            if let Ok(ToMember::Acknowledgement { round, credit, .. }) = envelope.decode()
+                && liars.contains(sender)
+            {
+                let silence = SilentDealer { dealer: derive_test_key(DEALERS[1]), duration_ms: 60_000 };
+                let message =
+                    ToMember::Acknowledgement { round, credit, silent_dealers: Some(vec![silence; 5]) };
+                *envelope = Envelope::new(envelope.peer, &message);
+            }
+            !(liars.contains(sender) && envelope.peer == gateway)
+        });
+        fixture.start_order(&create_short_order("a", lifetime_ms));
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+        assert_eq!(waiver_count.get(), 0, "lifetime_ms {lifetime_ms}");
+    }
+}
+
+#[test]
+fn keep_the_best_quote_of_a_program_that_reconnects_two_seconds_after_its_gateways_restart() {
+    for lifetime_ms in [7_000, 30_000] {
+        let (mut fixture, gateway) = (Fixture::new_funded(3), get_gateway(DEALERS[1]));
+        fixture.run_for(5_000);
+        fixture.simulation.restart_node(gateway);
+        hold_messages(&mut fixture, move |_, envelope| {
+            envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
+        });
+        fixture.start_order(&create_short_order("a", lifetime_ms));
+        fixture.run_for(2_000);
+
+        fixture.simulation.set_message_filter(|_, _| true);
+        fixture.resend_calls();
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
+
+#[test]
+fn repeat_an_auction_without_a_trade_only_while_its_silent_dealer_may_be_restarting() {
+    let order = NewOrder { dealers: vec![parse_member(DEALERS[1])], ..create_long_order("a") };
+    let mut fixture = Fixture::new_funded(4);
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.start_order(&order);
+    fixture.run_for(9_000);
+    fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+    fixture.wait_for_settlement("a", DEALERS[1]);
+
+    fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+    fixture.run_for(15_000);
+    fixture.start_order(&NewOrder { order_id: "b".to_owned(), ..order });
+    fixture.run_for(2_000);
+
+    let states = Vec::from_iter(fixture.list_order_statuses("b").into_iter().map(|status| &status.state));
+    assert_eq!(states, [&OrderState::Failed { failure: Failure::QuoteTimeout, is_final: false }]);
+}
+
+#[test]
+fn waive_no_running_dealer_during_a_halt() {
+    let mut fixture = Fixture::new_funded(5);
+    let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+    fixture.start_order(&create_short_order("a", 14_000));
+    fixture.run_for(200);
+    fixture.committee.set_halted(true);
+    fixture.run_for(5_000);
+
+    fixture.committee.set_halted(false);
+    release_messages(&mut fixture, &messages);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn refuse_no_instruction_of_short_lived_orders_that_all_members_coordinate() {
+    let mut fixture = Fixture::with_instruction_nodes(6);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 8]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 8]);
+    // Each auction then lasts the quote timeout, so it is probed.
+    fixture.prices.remove(DEALERS[0]);
+
+    for index in 0..8 {
+        fixture.start_order(&create_short_order(&index.to_string(), 3_000));
+        fixture.run_for(600);
+    }
+
+    (0..8).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
+    assert_eq!(fixture.count_refusals(), 0);
+}
