@@ -235,6 +235,10 @@ class _Progress(_Output):
 class Order(_Progress):
     order_id: str
     deadline_ledger_ms: int | None = None
+    is_cancelling: bool = False
+    """Whether the status is `failed` and an attempt can still trade."""
+    last_phase: Literal["queued", "reserving", "auctioning", "matched"] | None = None
+    """How far the order has come, while its reason is `expired` and that is not final."""
     quotes: list[DealerQuote] | None = None
     receipt: Receipt | None = None
 

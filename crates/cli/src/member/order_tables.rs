@@ -1,7 +1,7 @@
 //! The tables in which `vireo order` shows orders and their statuses.
 
 use vireo_gateway::api::{
-    ApiError, Failure, NewOrder, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus,
+    ApiError, Failure, NewOrder, OrderPhase, OrderState, OrderStatus, TradeLine, TradeStage, TradeStatus,
 };
 use vireo_market::{InstrumentId, Market, MemberId, find_pair_id, invert_side};
 use vireo_reports::{
@@ -13,8 +13,8 @@ use vireo_reports::{
 };
 use vireo_tables::Keyword;
 
-pub fn describe_state(state: &OrderState) -> (&'static str, String) {
-    match state {
+pub fn describe_status(status: &OrderStatus) -> (&'static str, String) {
+    match &status.state {
         OrderState::Open => ("open", "waiting for notes or for the auction".into()),
         OrderState::Matched { quotes, .. } => {
             ("matched", format!("provisional, best of {} quotes", quotes.len()))
@@ -33,7 +33,19 @@ pub fn describe_state(state: &OrderState) -> (&'static str, String) {
                     ("quote_timeout", "a dealer's answer was late, and no other quote could trade")
                 }
             };
-            (name, if *is_final { cause.into() } else { format!("provisional, {cause}") })
+            let progress = match status.last_phase {
+                None => "",
+                Some(OrderPhase::Queued) => ", while it waited for the network",
+                Some(OrderPhase::Reserving) => ", while it waited for notes",
+                Some(OrderPhase::Auctioning) => ", after an attempt was sent",
+                Some(OrderPhase::Matched) => ", after a match was reported",
+            };
+            let prefix = match (is_final, status.is_cancelling) {
+                (true, _) => "",
+                (false, true) => "provisional and can still trade, ",
+                (false, false) => "provisional, ",
+            };
+            (name, format!("{prefix}{cause}{progress}"))
         }
         OrderState::Traded(trade) => {
             let describe_deadline = |name, deadline_ms: u64| {
@@ -155,7 +167,7 @@ pub fn create_status_table<'a>(
     ];
     let rows = results.iter().flat_map(move |(order_id, result)| {
         let ((name, detail), nullifier) = match result {
-            Ok(status) => (describe_state(&status.state), status.nullifier.to_string()),
+            Ok(status) => (describe_status(status), status.nullifier.to_string()),
             Err(error) => (("not_accepted", error.message.clone()), String::new()),
         };
         let trade: Option<&TradeStatus> = match result {

@@ -20,7 +20,7 @@ use vireo_tables::{Keyword, TableOptions};
 
 use super::{
     order_file::{create_order, read_orders},
-    order_tables::{create_order_table, create_status_table, describe_state, find_unlisted_instrument},
+    order_tables::{create_order_table, create_status_table, describe_status, find_unlisted_instrument},
     retry_call,
     terms::{find_order_instrument, parse_id, select_dealers},
 };
@@ -421,7 +421,7 @@ impl OrderTracker {
                 if status.is_final() {
                     open_indexes.remove(&status.order_id);
                 } else if is_single_order && has_changed {
-                    let (name, detail) = describe_state(&status.state);
+                    let (name, detail) = describe_status(&status);
                     vireo_commands::print_diagnostic!("{name}: {detail}");
                 }
             }

@@ -18,11 +18,11 @@ use crate::{
     failures::FailureLog,
     finished::FinishedIndex,
     ledger_clients::LedgerClients,
+    log::{CheckpointProgress, LogWriter},
     payments::PaymentIndex,
     quote_records::{DealerCompletion, QuoteKey},
     replicas::Replicas,
     replies::Replies,
-    storage::{CheckpointProgress, LogWriter},
     venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
 };

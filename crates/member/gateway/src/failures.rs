@@ -12,7 +12,7 @@ use vireo_protocol::Nullifier;
 
 use crate::{
     api::{FailedOrder, Failure, MAX_FAILURES_PER_CALL},
-    storage::StoredOrder,
+    log::StoredOrder,
 };
 
 /// For one member. All together keep twice as many, and past that the member with the most loses its oldest.

@@ -8,7 +8,7 @@ use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, NewOrder},
     context::Context,
-    storage::LogRecord,
+    log::LogRecord,
 };
 
 /// A FIX session has no more open orders.

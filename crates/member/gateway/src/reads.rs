@@ -17,10 +17,10 @@ use crate::{
         NewOrder, OrderReport, OrderState, OrderStatus, Reply, StreamHead, TradeStatus, VenueReport,
         create_acceptance_conflict,
     },
+    closed_orders::{compare_with_trade, get_closed_order},
     context::{CallResult, Caller, Context, create_argument_error},
     finished::Fingerprint,
     identity::open_fingerprint,
-    orders::{compare_with_trade, get_closed_order},
     payments::PaymentRequest,
     trades::{create_trade_status, create_trade_updates, update_trade_status},
 };

@@ -46,10 +46,6 @@ impl<K: Eq + Hash> RefusalHistory<K> {
         self.0.get(key).is_some_and(|history| now_ms < history.exclusion_end_ms)
     }
 
-    pub fn has_traded(&self, key: &K) -> bool {
-        self.0.get(key).is_some_and(|history| history.has_traded)
-    }
-
     pub fn record_trade(&mut self, key: K) {
         let history = self.0.entry(key).or_default();
         if !history.has_traded && history.debt <= MAX_DEBT {

@@ -1,161 +1,39 @@
-//! The gateway's log: a checkpoint of its whole state, followed by the changes that the ledger does not record.
+//! Takes the checkpoints of a gateway's log, and recovers its state from that log.
 //!
 //! Recovery loads the last complete checkpoint, applies the later changes, and reads each account's later events
 //! from the ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
-//!
-//! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
-//! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
 mod version3;
-mod writer;
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::PublicKey;
-use vireo_protocol::{NetworkId, Nullifier, wire::encode};
+use borsh::BorshDeserialize;
+use vireo_protocol::{NetworkId, wire::encode};
 use vireo_runtime::{EntryGeneration, Log, check_segments};
-use vireo_wallet::{Funds, GroupId, Wallet};
+use vireo_wallet::{Funds, Wallet};
 
-pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
-    api::{Controls, Failure, NewOrder},
     context::Context,
     dealers::Dealers,
     distributions::Entitlements,
-    failures::{FailureLog, TagAliases, create_failed_order},
-    finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
-    orders::{Lifetime, Orders},
-    payments::PaymentIndex,
-    quote_records::{LegacyAnswerLog, LegacyAnswerRecord, QuoteRecord},
-    replicas::{FinalFailure, ReplicaProgress},
-    trades::PendingTrades,
-    watcher::{Claim, NoticeLookup, UnsyncedTrade, Watcher},
+    failures::create_failed_order,
+    finished::{FinishedIndex, Outcome},
+    log::{
+        Checkpoint, CheckpointFunds, CheckpointHistory, EntryHeader, EntryKind, LOG_VERSION, LogRecord,
+        StoredAccount,
+    },
+    orders::Orders,
+    quote_records::{LegacyAnswerLog, QuoteRecord},
+    watcher::Watcher,
 };
 
 /// Within the data directory.
 const LOG_DIRECTORY: &str = "log";
-const LOG_VERSION: u32 = 6;
 /// A checkpoint of this version ends before [`CheckpointHistory::quotes`].
 const VERSION_5: u32 = 5;
 /// A checkpoint of this version ends before [`CheckpointHistory::legacy_answers`].
 const VERSION_4: u32 = 4;
-
-/// An order's nullifier, and the notes of its attempts. An empty list means that no attempt is live.
-pub(crate) type AttemptInputs = (Nullifier, Vec<GroupId>);
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct StoredOrder {
-    pub client: PublicKey,
-    pub order: NewOrder,
-    pub attempt_count: u16,
-    pub lifetime: Lifetime,
-    /// Why the order gets no further attempt.
-    pub failure: Option<Failure>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum LogRecord {
-    OrderAccepted(StoredOrder),
-    AttemptSigned {
-        nullifier: Nullifier,
-        lease_end_ms: u64,
-    },
-    Finished(Nullifier, Finished),
-    /// A certified decision backs these claims. It is synced, since their venue may be down after a power loss.
-    ClaimsBacked(Vec<Nullifier>),
-    ControlsSet(PublicKey, Controls),
-    /// The earlier entries come from a backup: see [`abandon_open_orders`].
-    Restored,
-    /// The order gets no further attempt.
-    OrderFailed(Nullifier, Failure),
-    LeaseRenewed {
-        nullifier: Nullifier,
-        lease_end_ms: u64,
-    },
-    InputsGranted(AttemptInputs),
-    /// The order was accepted without a deadline on ledger time.
-    DeadlineSet {
-        nullifier: Nullifier,
-        deadline_ms: u64,
-    },
-    /// Only in logs of version 5.
-    LegacyAnswer(LegacyAnswerRecord),
-    FailureReplicated(FinalFailure),
-    /// It is repeated in each generation, since no checkpoint holds it.
-    Replicated(ReplicaProgress),
-    /// The account's kill switch was on until this Unix time. It too is repeated in each generation.
-    KillSwitchEnded(PublicKey, u64),
-    /// The auction archive may lack the notices of these trades, which precede this generation's checkpoint.
-    NoticesUnsynced(Vec<UnsyncedTrade>),
-    /// It is repeated in each generation, if there are any.
-    TagsAliased(Arc<TagAliases>),
-    /// Only version 5 has it and the next. Both are ignored.
-    InputsReleased(Vec<Nullifier>),
-    FailedOrderCancelled(Nullifier),
-    /// The settlement nodes' clocks have stepped, and the wall deadlines of the open orders with them.
-    ClockStepped {
-        delta_ms: i64,
-    },
-    Quote(QuoteRecord),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum EntryKind {
-    /// A list of [`LogRecord`].
-    Changes,
-    /// The parts of one generation concatenate to a [`Checkpoint`], which precedes all changes of that generation.
-    CheckpointPart,
-    LastCheckpointPart,
-}
-
-/// Precedes the body of each log entry.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct EntryHeader {
-    version: u32,
-    network_id: NetworkId,
-    /// The number of checkpoints started so far, which is also the retention key of each entry but a generation's last.
-    generation: u64,
-    kind: EntryKind,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StoredAccount {
-    key: PublicKey,
-    wallet: Arc<Wallet>,
-    pending_trades: Arc<PendingTrades>,
-    controls: Controls,
-    entitlements: Entitlements,
-}
-
-/// It shares its large parts with the core, which copies one if it changes it before the checkpoint is dropped.
-#[derive(BorshDeserialize)]
-struct Checkpoint {
-    funds: CheckpointFunds,
-    history: CheckpointHistory,
-}
-
-/// The part of a checkpoint for whose encoding ledger updates wait, because one of them would copy it.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct CheckpointFunds {
-    accounts: Vec<StoredAccount>,
-    payments: PaymentIndex,
-}
-
-/// The part of a checkpoint that grows with the number of orders. Nothing waits for its encoding.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct CheckpointHistory {
-    finished: FinishedEntries,
-    old_trades: OldTrades,
-    failures: FailureLog,
-    orders: Vec<StoredOrder>,
-    claims: Vec<(Nullifier, Claim)>,
-    own_claims: Vec<(Nullifier, NoticeLookup)>,
-    attempt_inputs: Vec<AttemptInputs>,
-    legacy_answers: LegacyAnswerLog,
-    quotes: Vec<QuoteRecord>,
-}
 
 /// Appends the collected changes and the next part of a checkpoint, each if it is due.
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) {
@@ -394,7 +272,10 @@ mod tests {
     use vireo_runtime::{Effects, LogCommand, LogError, LogOptions};
 
     use super::*;
-    use crate::context::{Completed, Completion};
+    use crate::{
+        context::{Completed, Completion},
+        log::LogWriter,
+    };
 
     /// Opens a log with one entry in each segment.
     fn open_log(data_directory: &Path) -> Log {

@@ -377,3 +377,8 @@ pub struct GatewayResponse(pub Vec<(u64, Result<Reply, ApiError>)>);
 impl Message for GatewayResponse {
     const CHANNEL: Channel = Channel::GatewayResponse;
 }
+
+/// Returns the longest time from an order's last attempt to the end of its lease, after which a failure is final.
+pub fn get_max_lease_duration_ms(market: &vireo_market::Market) -> u64 {
+    market.quote_timeout_ms + vireo_market::timing::MAX_LEASE_MARGIN_MS
+}

@@ -24,5 +24,3 @@ pub use members::*;
 pub use prices::*;
 pub use status::*;
 pub use updates::*;
-
-pub use crate::orders::get_max_lease_duration_ms;

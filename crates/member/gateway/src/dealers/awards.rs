@@ -18,8 +18,8 @@ use crate::{
     accounts::ReservationId,
     api::QuoteState,
     context::Context,
+    log::LogRecord,
     quote_records::{Answer, AnswerRecord, QuoteKey, QuoteRecord, RequestId},
-    storage::LogRecord,
 };
 
 impl Dealers {

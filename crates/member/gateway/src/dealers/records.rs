@@ -15,10 +15,10 @@ use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, OrderAlias, QuoteState, Reply},
     context::{Completed, Context, SyncAction},
+    log::LogRecord,
     quote_records::{
         AnswerRecord, DealerCompletion, FundingRecord, QuoteKey, QuoteRecord, RequestId, SignedMessage,
     },
-    storage::LogRecord,
 };
 
 const MAX_MESSAGES_PER_JOB: usize = 128;

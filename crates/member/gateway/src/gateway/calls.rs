@@ -7,11 +7,11 @@ use super::GatewayCore;
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, NewOrder, Reply, Setting},
+    closed_orders::list_order_ids,
     context::{CallResult, Caller, Context, create_argument_error},
     dealers::{QuoteCall, get_controls, set_limits},
     front_end::LedgerClock,
     held_orders::SubmissionKind,
-    orders::list_order_ids,
     reads::{get_balances, get_stream_head},
     venue_lists::{get_venues, set_venues},
 };

@@ -13,7 +13,7 @@ use super::{
     history::Conditions,
     order_state::{Action, LinkStatus, Phase, Progress},
 };
-use crate::{accounts::Holder, context::Context, storage::LogRecord};
+use crate::{accounts::Holder, context::Context, log::LogRecord};
 
 /// The entries of one order in the indexes of [`Orders`] and of its `Admission`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

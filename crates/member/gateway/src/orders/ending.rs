@@ -3,16 +3,16 @@
 use vireo_market::timing::RESTART_MARGIN_MS;
 use vireo_protocol::Nullifier;
 
-use super::{Orders, lifetime::get_max_lease_duration_ms, order_state::Phase};
+use super::{Orders, order_state::Phase};
 use crate::{
     accounts::AccountIndex,
-    api::{EventKind, FailedOrder, Failure},
+    api::{EventKind, FailedOrder, Failure, get_max_lease_duration_ms},
     context::{Context, SyncAction},
     failures::create_failed_order,
     finished::{Finished, Outcome},
     identity::compute_fingerprint,
+    log::LogRecord,
     replicas::FinalFailure,
-    storage::LogRecord,
 };
 
 impl Orders {

@@ -4,7 +4,6 @@
 //! stored lease has not ended. It renews the lease while the order is open, and reports a failure as final only after
 //! the leases of all copies have ended, so no copy can trade a finally failed order.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_market::{
     Market,
     timing::{
@@ -19,18 +18,14 @@ use crate::{
     api::{Failure, MAX_LIFETIME_MS, NewOrder},
     clock::MAX_DRIFT_MS,
     context::{Context, SyncAction},
+    log::{Lifetime, LogRecord, StoredOrder},
     replicas::EXCLUSIVE_DURATION_MS,
-    storage::{LogRecord, StoredOrder},
 };
 
 const _: () = assert!(EXCLUSIVE_DURATION_MS + ATTEMPT_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
 /// The deadline of an order that was accepted while no block arrived. The ledger was then either halted or running
 /// out of the gateway's reach, and only a later block tells which.
 const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
-
-pub fn get_max_lease_duration_ms(market: &Market) -> u64 {
-    market.quote_timeout_ms + MAX_LEASE_MARGIN_MS
-}
 
 impl NewOrder {
     /// Returns `lifetime_ms` or its default, which is enough for a trade despite one dishonest dealer.
@@ -43,16 +38,6 @@ impl NewOrder {
     pub fn get_lease_duration_ms(&self, market: &Market) -> u64 {
         market.quote_timeout_ms + self.lifetime_ms.map_or(DEFAULT_LEASE_MARGIN_MS, |_| MAX_LEASE_MARGIN_MS)
     }
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Lifetime {
-    /// On ledger time, and fixed once it is not [`UNKNOWN_DEADLINE_MS`]. No attempt is valid after it.
-    pub deadline_ms: u64,
-    /// The same instant in Unix time, which also passes while the ledger is halted.
-    pub wall_deadline_ms: u64,
-    /// On ledger time. No signed attempt is valid after it, and a process that starts after it signs none.
-    pub lease_end_ms: u64,
 }
 
 /// The bounds on the attempts that this process signs for an order.

@@ -30,27 +30,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use actions::{IndexKeys, log_exclusion};
 use admission::Admission;
 use block_rate::BlockRate;
-pub(crate) use calls::{compare_with_trade, get_closed_order, list_order_ids};
 use dealer_health::DealerHealth;
 use exclusions::DealerExclusions;
 use foldhash::HashMap;
 use lifetime::AttemptBounds;
-pub(crate) use lifetime::Lifetime;
-pub use lifetime::get_max_lease_duration_ms;
 use order_state::{Phase, Progress};
 use signing::UnsignedAttempt;
 use terms::validate_hosted_order;
 pub use terms::{is_bond_corrected, validate_order};
 use vireo_crypto::Digest;
 use vireo_market::InstrumentId;
-use vireo_protocol::{Header, Nullifier, compute_order_nullifier};
+use vireo_protocol::{Header, Nullifier};
 
 use crate::{
     accounts::{AccountIndex, Holder},
     api::{EventKind, Failure, NewOrder, OrderState, OrderStatus},
+    closed_orders::compute_nullifier,
     context::Context,
+    log::{AttemptInputs, StoredOrder},
     shares::Shares,
-    storage::{AttemptInputs, StoredOrder},
 };
 
 struct OpenOrder {
@@ -122,7 +120,7 @@ pub(crate) struct Orders {
     restored_inputs: Vec<AttemptInputs>,
     /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
     min_failure_time_ms: Option<u64>,
-    /// Whether any order may be [`Lifetime::is_undated`].
+    /// Whether any order may be undated.
     has_undated_failures: bool,
     /// The ledger time of the next scan for leases to renew.
     next_renewal_ms: u64,
@@ -132,12 +130,6 @@ pub(crate) struct Orders {
     block_rate: BlockRate,
     /// The Unix time at which this process last applied a correction of each bond's coupon rate or maturity date.
     correction_times_ms: BTreeMap<InstrumentId, u64>,
-}
-
-fn compute_nullifier(context: &Context, account: AccountIndex, order_id: &str) -> Nullifier {
-    let keys = &context.accounts[account].keys;
-    let order_tag = keys.viewing_key.derive_order_tag(order_id);
-    compute_order_nullifier(context.configuration.get_network_id(), &keys.get_account(), &order_tag)
 }
 
 impl Orders {

@@ -15,7 +15,7 @@ use crate::{
     accounts::{AccountIndex, Holder},
     api::Failure,
     context::Context,
-    storage::{AttemptInputs, LogRecord},
+    log::{AttemptInputs, LogRecord},
 };
 
 impl Orders {

@@ -10,10 +10,11 @@ use vireo_market::{
 use vireo_protocol::{Side, Signed, VenueId, hash_order_tag, limits::VENUE_COMMITTEE_SIZE};
 use vireo_runtime::{Budget, Budgets};
 
-use super::{Orders, compute_nullifier, terms::list_open_dealers};
+use super::{Orders, terms::list_open_dealers};
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, NewOrder, PriceAnswer, PriceReport, Reply, create_acceptance_conflict},
+    closed_orders::compute_nullifier,
     context::{CallResult, Caller, Context, create_argument_error},
     finished::Fingerprint,
     identity::{check_repetition, compute_fingerprint},

@@ -23,7 +23,7 @@ use crate::{
     api::{DealerPrices, EventKind, Failure, OrderState, OrderStatus, TradeStatus},
     context::Context,
     identity::{compute_fingerprint, is_honoured, open_fingerprint},
-    storage::StoredOrder,
+    log::StoredOrder,
     trades::OrderIdentity,
     venues::DecisionNode,
 };

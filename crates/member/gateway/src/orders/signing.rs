@@ -19,7 +19,7 @@ use crate::{
     context::{AttemptId, Completed, Context, SignedAttempt, SyncAction},
     finished::Fingerprint,
     identity::{compute_fingerprint, seal_fingerprint},
-    storage::LogRecord,
+    log::LogRecord,
     venue_lists::check_path_count,
 };
 

@@ -13,7 +13,7 @@ use crate::{
     accounts::AccountIndex,
     api::{Controls, Reply, Setting},
     context::{Caller, Context, SyncAction, count_bytes},
-    storage::LogRecord,
+    log::LogRecord,
 };
 
 /// A reply waits this long for a quorum, since the kill switch must also work during a halt.

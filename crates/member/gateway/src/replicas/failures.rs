@@ -22,7 +22,7 @@ use crate::{
     context::{Context, count_bytes},
     failures::TagAliases,
     finished::{Fingerprint, Finished, Outcome, create_key},
-    storage::LogRecord,
+    log::LogRecord,
 };
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.

@@ -15,7 +15,7 @@ use self::{
     controls::ControlReplicas,
     failures::FailureReplicas,
 };
-use crate::{api::Setting, storage::LogRecord};
+use crate::{api::Setting, log::LogRecord};
 
 const CONTROLS_INDEX: u16 = 0;
 /// The registers after that of the controls are a ring of this many pages of failures.

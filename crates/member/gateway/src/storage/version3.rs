@@ -14,7 +14,7 @@ use crate::{
     api::{self, Failure, NewOrderV1},
     failures::FailureLog,
     finished::{Finished, FinishedEntries},
-    orders::Lifetime,
+    log::{self, Lifetime},
     trades::PendingTrades,
     watcher::Claim,
 };
@@ -31,7 +31,7 @@ pub(super) struct StoredOrder {
 
 /// Such an order has no deadline, and a later copy of its disk may have reported its failure as final. So it ends
 /// with the attempts that it has already signed.
-impl From<StoredOrder> for super::StoredOrder {
+impl From<StoredOrder> for log::StoredOrder {
     fn from(StoredOrder { client, order, attempt_count, max_expiry_ms }: StoredOrder) -> Self {
         let lifetime =
             Lifetime { deadline_ms: max_expiry_ms, lease_end_ms: max_expiry_ms, wall_deadline_ms: 0 };
@@ -49,7 +49,7 @@ pub(super) enum LogRecord {
     Restored,
 }
 
-impl From<LogRecord> for super::LogRecord {
+impl From<LogRecord> for log::LogRecord {
     fn from(change: LogRecord) -> Self {
         match change {
             LogRecord::OrderAccepted(order) => Self::OrderAccepted(order.into()),
@@ -72,7 +72,7 @@ struct StoredAccount {
     controls: Controls,
 }
 
-impl From<StoredAccount> for super::StoredAccount {
+impl From<StoredAccount> for log::StoredAccount {
     fn from(StoredAccount { key, wallet, pending_trades, controls }: StoredAccount) -> Self {
         Self { key, wallet, pending_trades, controls: controls.into(), entitlements: Default::default() }
     }
@@ -95,7 +95,7 @@ pub(super) struct Checkpoint {
     claims: Vec<(Nullifier, Claim)>,
 }
 
-impl From<Checkpoint> for super::Checkpoint {
+impl From<Checkpoint> for log::Checkpoint {
     fn from(checkpoint: Checkpoint) -> Self {
         let mut failures = FailureLog::default();
         for FailedOrder { client, order_id, nullifier, failure } in checkpoint.failures {
@@ -103,7 +103,7 @@ impl From<Checkpoint> for super::Checkpoint {
             failures.confirm_failure();
         }
         let accounts = checkpoint.accounts.into_iter().map(Into::into).collect();
-        let history = super::CheckpointHistory {
+        let history = log::CheckpointHistory {
             finished: checkpoint.finished,
             old_trades: Default::default(),
             failures,
@@ -114,7 +114,7 @@ impl From<Checkpoint> for super::Checkpoint {
             legacy_answers: Default::default(),
             quotes: Vec::new(),
         };
-        Self { funds: super::CheckpointFunds { accounts, payments: Default::default() }, history }
+        Self { funds: log::CheckpointFunds { accounts, payments: Default::default() }, history }
     }
 }
 

@@ -107,7 +107,7 @@ impl MissingNotices {
         missing_trades.chain(self.recent_trades.iter().map(|(_, trade)| *trade)).collect()
     }
 
-    /// Applies a [`crate::storage::LogRecord::NoticesUnsynced`].
+    /// Applies a [`crate::log::LogRecord::NoticesUnsynced`].
     pub fn restore_trades(&mut self, trades: Vec<UnsyncedTrade>) {
         self.trades.extend(trades.into_iter().map(|(trade_digest, nullifier, venue, settled_ms)| {
             (

@@ -39,8 +39,8 @@ use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT},
     api::{ApiError, ErrorCode, Reply},
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    log::LogRecord,
     shares::Shares,
-    storage::LogRecord,
     venues::DecisionNode,
 };
 

@@ -9,7 +9,7 @@ use vireo_market::{
     Order,
     messages::{OrderRefusal, ToMember, ToVenue},
 };
-use vireo_protocol::{Event, rpc::LedgerRequest, wire::Envelope};
+use vireo_protocol::{Event, wire::Envelope};
 use vireo_prover::testing::BOND_ID;
 
 use crate::{

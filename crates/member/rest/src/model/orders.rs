@@ -190,6 +190,30 @@ impl From<Failure> for Reason {
     }
 }
 
+/// - `queued`: it has waited for a network that was overloaded or out of reach.
+/// - `reserving`: it has waited for notes that other orders, quotes or payments held.
+/// - `auctioning`: an attempt was at a venue.
+/// - `matched`: a venue has reported a match, which has not reached the ledger.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum OrderPhase {
+    Queued,
+    Reserving,
+    Auctioning,
+    Matched,
+}
+
+impl From<api::OrderPhase> for OrderPhase {
+    fn from(phase: api::OrderPhase) -> Self {
+        match phase {
+            api::OrderPhase::Queued => Self::Queued,
+            api::OrderPhase::Reserving => Self::Reserving,
+            api::OrderPhase::Auctioning => Self::Auctioning,
+            api::OrderPhase::Matched => Self::Matched,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, ToSchema)]
 pub(crate) struct Progress {
     pub status: OrderStatus,
@@ -312,6 +336,12 @@ pub(crate) struct Order {
     /// An order that is accepted while the gateway receives no block has it only after the next one.
     #[serde(skip_serializing_if = "Option::is_none")]
     deadline_ledger_ms: Option<u64>,
+    /// Present and true while the status is `failed` and an attempt can still trade. The gateway is cancelling it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_cancelling: Option<bool>,
+    /// How far the order has come. Present while its reason is `expired` and that is not final.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_phase: Option<OrderPhase>,
     /// Present while the status is `matched`. The first has won.
     #[serde(skip_serializing_if = "Option::is_none")]
     quotes: Option<Vec<DealerQuote>>,
@@ -350,6 +380,8 @@ impl Order {
             order_id: status.order_id,
             failure_tag: status.failure_tag,
             deadline_ledger_ms: status.deadline_ledger_ms,
+            is_cancelling: status.is_cancelling.then_some(true),
+            last_phase: status.last_phase.map(Into::into),
             nullifier: status.nullifier,
             progress,
             quotes,

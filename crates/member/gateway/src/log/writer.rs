@@ -51,7 +51,7 @@ pub(crate) struct LogWriter {
     checkpoint: Vec<u8>,
     stage: CheckpointStage,
     /// That of the latest entry with one. It is repeated before the earlier generations are pruned.
-    pub(super) replica_progress: ReplicaProgress,
+    pub replica_progress: ReplicaProgress,
     /// The latest [`LogRecord::KillSwitchEnded`] of each account, which is repeated likewise.
     pub kill_switch_end_times_ms: BTreeMap<PublicKey, u64>,
 }
@@ -75,7 +75,7 @@ impl LogWriter {
     }
 
     /// Continues a recovered log, in which `change_count` changes follow `checkpoint`.
-    pub(super) fn resume_log(&mut self, generation: u64, checkpoint: Vec<u8>, change_count: usize) {
+    pub fn resume_log(&mut self, generation: u64, checkpoint: Vec<u8>, change_count: usize) {
         (self.generation, self.checkpoint, self.change_count) = (generation, checkpoint, change_count);
     }
 
@@ -85,7 +85,7 @@ impl LogWriter {
     }
 
     /// Like [`Self::append_change`], but precedes every part of a checkpoint that has just started.
-    pub(super) fn append_urgent_change(&mut self, change: LogRecord) {
+    pub fn append_urgent_change(&mut self, change: LogRecord) {
         self.append_change(change);
         self.is_entry_urgent = true;
     }
@@ -129,7 +129,7 @@ impl LogWriter {
         self.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= now_ms)
     }
 
-    pub(super) fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+    pub fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
         if !self.is_entry_due(now_ms) {
             return;
         }
@@ -148,14 +148,14 @@ impl LogWriter {
     }
 
     /// A change that the checkpoint includes must not follow it in the log.
-    pub(super) fn is_checkpoint_due(&self) -> bool {
+    pub fn is_checkpoint_due(&self) -> bool {
         matches!(self.stage, CheckpointStage::Idle)
             && self.changes.is_empty()
             && self.change_count
                 >= MIN_CHECKPOINT_CHANGES.max(self.checkpoint.len() / CHECKPOINT_BYTES_PER_CHANGE)
     }
 
-    pub(super) fn start_checkpoint(&mut self, checkpoint: Checkpoint, effects: &mut Effects<Completion>) {
+    pub fn start_checkpoint(&mut self, checkpoint: Checkpoint, effects: &mut Effects<Completion>) {
         // This empty entry outlasts its generation, and so shows that the log has the whole next one.
         let entry = encode(&(self.create_header(EntryKind::Changes), Vec::<LogRecord>::new()));
         (self.generation, self.change_count) = (self.generation + 1, 0);
