@@ -132,7 +132,7 @@ impl Dealers {
 
     /// Handles the allocator's answer to an award. `inputs` is empty for a shortfall.
     pub fn handle_allocation(&mut self, context: &mut Context, id: ReservationId, inputs: Vec<GroupId>) {
-        self.reservations.handle_allocation(context.now_ms, id, inputs);
+        self.reservations.handle_allocation(id, inputs);
         self.apply_funding_actions(context);
     }
 
@@ -148,7 +148,7 @@ impl Dealers {
                 FundingAction::CountFailedMatch(member, pair) => {
                     self.client_limits.record_failed_award(context.now_ms, member, pair)
                 }
-                FundingAction::YieldNotes(dealer, asset) => self.starved_assets.push((dealer, asset)),
+                FundingAction::YieldNotes(holding) => self.starved_assets.push(holding),
             }
         }
     }

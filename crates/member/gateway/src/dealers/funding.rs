@@ -17,6 +17,9 @@ use vireo_wallet::{GroupId, Need};
 use super::client_limits::Pair;
 use crate::accounts::{AccountIndex, Accounts, Holder, ReservationId};
 
+/// A dealer, and one of its assets.
+pub(super) type Holding = (AccountIndex, AssetId);
+
 /// What an award asks of its dealer.
 pub(super) struct AwardTerms {
     pub order_digest: Digest,
@@ -33,6 +36,10 @@ enum Hold {
     Waiting {
         since_ms: u64,
         yield_ms: u64,
+    },
+    /// The funded quote has yet to leave. The award arrived at `awarded_ms`.
+    Signing {
+        awarded_ms: u64,
     },
     Uncertified {
         since_ms: u64,
@@ -81,7 +88,7 @@ pub(super) enum FundingAction {
     /// The member has made the dealer hold notes for the client without a trade.
     CountFailedMatch(PublicKey, Pair),
     /// The dealer's own orders must yield their notes of this asset.
-    YieldNotes(AccountIndex, AssetId),
+    YieldNotes(Holding),
 }
 
 #[derive(Default)]
@@ -90,7 +97,7 @@ pub(super) struct Reservations {
     next_id: ReservationId,
     next_check_ms: u64,
     /// The holdings whose certified trades have caused a decline or a shortfall since the last check.
-    exhausted_holdings: BTreeSet<(AccountIndex, AssetId)>,
+    exhausted_holdings: BTreeSet<Holding>,
     actions: Vec<FundingAction>,
 }
 
@@ -104,7 +111,7 @@ pub(super) fn get_quotable_total(accounts: &Accounts, dealer: AccountIndex, asse
 }
 
 impl Reservation {
-    fn list_holdings(&self) -> impl Iterator<Item = (AccountIndex, AssetId)> {
+    fn list_holdings(&self) -> impl Iterator<Item = Holding> {
         self.legs.iter().map(|(asset, _)| (self.pair.0, *asset))
     }
 
@@ -182,8 +189,8 @@ impl Reservations {
                 let (attempts, inputs) = ([award.order_digest].into(), reservation.inputs.clone());
                 self.actions.push(FundingAction::Sign { dealer: award.pair.0, attempts, inputs });
             }
-            if let Hold::Uncertified { since_ms, .. } = &mut reservation.hold {
-                *since_ms = now_ms;
+            if matches!(reservation.hold, Hold::Uncertified { .. }) {
+                reservation.hold = Hold::Signing { awarded_ms: now_ms };
             }
             return id;
         }
@@ -192,7 +199,7 @@ impl Reservations {
         let (dealer, needs) = (award.pair.0, list_needs(&award.legs));
         let id = self.insert_reservation(award, Vec::new(), Hold::Waiting { since_ms: now_ms, yield_ms });
         if accounts.update_allocator(dealer).request(Holder::Quote(id), &needs).is_err() {
-            self.handle_allocation(now_ms, id, Vec::new());
+            self.handle_allocation(id, Vec::new());
         }
         id
     }
@@ -228,7 +235,7 @@ impl Reservations {
     }
 
     /// Handles the allocator's answer. `inputs` is empty if the holding cannot cover the award.
-    pub fn handle_allocation(&mut self, now_ms: u64, id: ReservationId, inputs: Vec<GroupId>) {
+    pub fn handle_allocation(&mut self, id: ReservationId, inputs: Vec<GroupId>) {
         let Some(reservation) = self.reservations.get_mut(&id) else { return };
         let Hold::Waiting { since_ms, .. } = reservation.hold else { return };
         let (dealer, attempts) = (reservation.pair.0, reservation.attempts.clone());
@@ -236,11 +243,20 @@ impl Reservations {
             self.exhausted_holdings.extend(reservation.list_holdings());
             self.reservations.remove(&id);
         } else {
-            let is_timely = now_ms <= since_ms + TIMELY_FUNDING_MS;
-            reservation.hold = Hold::Uncertified { since_ms: now_ms, is_timely };
+            reservation.hold = Hold::Signing { awarded_ms: since_ms };
             reservation.inputs = inputs.clone();
         }
         self.actions.push(FundingAction::Sign { dealer, attempts, inputs });
+    }
+
+    /// Starts the time in which the funded quote, which has just left, must be certified.
+    pub fn record_departure(&mut self, now_ms: u64, id: ReservationId) {
+        if let Some(reservation) = self.reservations.get_mut(&id)
+            && let Hold::Signing { awarded_ms } = reservation.hold
+        {
+            let is_timely = now_ms <= awarded_ms + TIMELY_FUNDING_MS;
+            reservation.hold = Hold::Uncertified { since_ms: now_ms, is_timely };
+        }
     }
 
     /// Handles a further award of a funded quote. Returns whether its notes are held, so that it may be sent again.
@@ -258,7 +274,7 @@ impl Reservations {
                 return false;
             }
             Hold::Preempted { .. } | Hold::Released => true,
-            Hold::Waiting { .. } | Hold::Certified { .. } | Hold::Restored => false,
+            Hold::Waiting { .. } | Hold::Signing { .. } | Hold::Certified { .. } | Hold::Restored => false,
         };
         if is_renewed {
             reservation.member = member;
@@ -310,32 +326,21 @@ impl Reservations {
 
     /// Frees the notes that lack a certificate for too long, and those that a waiting award may preempt.
     pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64) {
-        if now_ms < self.next_check_ms {
+        let Some(lateness_ms) = now_ms.checked_sub(self.next_check_ms) else { return };
+        self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
+        // A gateway that has missed its timer first reads the reports that wait in its sockets.
+        if lateness_ms > HOLD_CHECK_INTERVAL_MS {
             return;
         }
-        self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
-        // The members whose awards have waited for each holding for longer than a split takes.
-        let mut waiting_members = BTreeMap::<_, BTreeSet<PublicKey>>::new();
-        let mut yielding_holdings = BTreeSet::new();
-        for reservation in self.reservations.values_mut() {
-            let Hold::Waiting { since_ms, yield_ms } = reservation.hold else { continue };
-            for holding in reservation.list_holdings().filter(|_| now_ms >= since_ms + TIMELY_FUNDING_MS) {
-                waiting_members.entry(holding).or_default().insert(reservation.member);
-            }
-            if now_ms >= yield_ms {
-                yielding_holdings.extend(reservation.list_holdings());
-                reservation.hold = Hold::Waiting { since_ms, yield_ms: now_ms + AWARD_TIMEOUT_MS };
-            }
-        }
-        let yields =
-            yielding_holdings.into_iter().map(|(dealer, asset)| FundingAction::YieldNotes(dealer, asset));
-        self.actions.extend(yields);
+        let waiting_members = self.check_waiting_awards(now_ms);
         let exhausted_holdings = std::mem::take(&mut self.exhausted_holdings);
+        let mut preempted_sources = BTreeSet::new();
         for (&id, reservation) in &mut self.reservations {
+            let source = (reservation.member, reservation.pair);
             let has_waiting_rival = || {
                 let mut members =
                     reservation.list_holdings().filter_map(|holding| waiting_members.get(&holding));
-                members.any(|members| members.iter().any(|member| *member != reservation.member))
+                members.any(|members| members.iter().any(|member| *member != source.0))
             };
             let is_blocking =
                 |holding| waiting_members.contains_key(&holding) || exhausted_holdings.contains(&holding);
@@ -343,15 +348,14 @@ impl Reservations {
                 Hold::Uncertified { since_ms, is_timely } | Hold::Preempted { since_ms, is_timely }
                     if now_ms >= since_ms + UNCERTIFIED_HOLD_MS =>
                 {
-                    if is_timely {
-                        self.actions
-                            .push(FundingAction::CountFailedMatch(reservation.member, reservation.pair));
-                    }
+                    self.actions
+                        .extend(is_timely.then_some(FundingAction::CountFailedMatch(source.0, source.1)));
                     Hold::Released
                 }
                 Hold::Uncertified { since_ms, is_timely }
                     if now_ms >= since_ms + PREEMPTION_DELAY_MS && has_waiting_rival() =>
                 {
+                    preempted_sources.insert(source);
                     Hold::Preempted { since_ms, is_timely }
                 }
                 Hold::Certified { has_blocked: false } if reservation.list_holdings().any(is_blocking) => {
@@ -362,5 +366,40 @@ impl Reservations {
             };
             accounts.update_allocator(reservation.pair.0).release(Holder::Quote(id));
         }
+        self.requeue_awards(accounts, &preempted_sources);
+    }
+
+    /// Returns the members whose awards have waited for each holding for longer than a split takes.
+    fn check_waiting_awards(&mut self, now_ms: u64) -> BTreeMap<Holding, BTreeSet<PublicKey>> {
+        let (mut waiting_members, mut starved_holdings) =
+            (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+        for reservation in self.reservations.values_mut() {
+            let Hold::Waiting { since_ms, yield_ms } = reservation.hold else { continue };
+            for holding in reservation.list_holdings().filter(|_| now_ms >= since_ms + TIMELY_FUNDING_MS) {
+                waiting_members.entry(holding).or_default().insert(reservation.member);
+            }
+            if now_ms >= yield_ms {
+                starved_holdings.extend(reservation.list_holdings());
+                reservation.hold = Hold::Waiting { since_ms, yield_ms: now_ms + AWARD_TIMEOUT_MS };
+            }
+        }
+        self.actions.extend(starved_holdings.into_iter().map(FundingAction::YieldNotes));
+        waiting_members
+    }
+
+    /// Moves the waiting awards of each (member, client) in `sources` to the end of their queues.
+    ///
+    /// Each of them would otherwise take the preempted notes in turn.
+    fn requeue_awards(&mut self, accounts: &mut Accounts, sources: &BTreeSet<(PublicKey, Pair)>) {
+        let mut insufficient_ids = Vec::new();
+        for (&id, Reservation { pair, member, legs, hold, .. }) in &self.reservations {
+            if matches!(hold, Hold::Waiting { .. })
+                && sources.contains(&(*member, *pair))
+                && accounts.update_allocator(pair.0).request(Holder::Quote(id), &list_needs(legs)).is_err()
+            {
+                insufficient_ids.push(id);
+            }
+        }
+        insufficient_ids.into_iter().for_each(|id| self.handle_allocation(id, Vec::new()));
     }
 }

@@ -90,12 +90,9 @@ impl Stage {
             (Responding, Event::ResponseSynced { is_quote }) => {
                 (if is_quote { Quoted } else { Unquoted }, Action::SendResponse)
             }
-            (Unquoted | Quoted | Reserving | Funding | Funded | Shortfall | Matched, Event::Request) => {
-                (self, Action::SendResponse)
-            }
-            // A second auction then needs a new attempt, for which the dealer gives a new price.
-            (Lost | Expired, Event::Request) => (self, Action::SendResponse),
+            (Shown | Responding, Event::Request) => (self, Action::None),
             (Refused | Superseded, Event::Request) => (self, Action::SendVenueDecline),
+            (_, Event::Request) => (self, Action::SendResponse),
             (Quoted, Event::Award) => (Reserving, Action::ReserveNotes),
             (Funded, Event::Award) => (self, Action::RenewFunding),
             (Shortfall | Matched, Event::Award) => (self, Action::SendFunding),

@@ -93,6 +93,9 @@ impl Dealers {
             match open.apply_event(create_sync_event(open)) {
                 QuoteAction::SendResponse => self.publish_response(context, key),
                 QuoteAction::SendFunding => {
+                    if let Some(id) = open.reservation {
+                        self.reservations.record_departure(context.now_ms, id);
+                    }
                     open.awarders.clone().into_iter().for_each(|member| self.send_funding(key, member))
                 }
                 _ => {}

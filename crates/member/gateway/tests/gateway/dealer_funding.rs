@@ -423,18 +423,56 @@ fn decline_only_for_a_trade_that_three_members_have_signed_for_a_client_that_has
 
 #[test]
 fn keep_the_best_quote_while_two_members_lock_its_notes() {
-    let (mut fixture, mut client, _) = create_fixture();
-    for index in [5, 6] {
-        let order = client.lock_notes(&mut fixture, HOLDING, get_decision_node(0, index));
-        report_win(&mut fixture, &order, &[5, 6]);
+    for indexes in [&[5, 6][..], &[5, 5, 5, 6, 6, 6]] {
+        let (mut fixture, mut client, _) = create_fixture();
+        let orders = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|index| (client.sign_order(&mut fixture, HOLDING), get_decision_node(0, *index))),
+        );
+        orders.iter().for_each(|(order, member)| send_request(&mut fixture, order, *member));
+        fixture.run_for(100);
+        orders.iter().for_each(|(order, member)| send_award(&mut fixture, order, *member, None));
+        fixture.run_for(100);
+        orders.iter().for_each(|(order, _)| report_win(&mut fixture, order, &[5, 6]));
+        assert_eq!(get_reserved_amount(&mut fixture), HOLDING);
+
+        fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+        fixture.run_for(2_500);
+
+        assert_eq!((fixture.count_trades(), count_requests(&fixture, DEALERS[0])), (1, 1), "{indexes:?}");
+        fixture.wait_for_settlement("a", DEALER);
     }
-    assert_eq!(get_reserved_amount(&mut fixture), HOLDING);
+}
 
-    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-    fixture.run_for(2_500);
+#[test]
+fn release_no_notes_for_a_delay_of_the_dealers_own_gateway() {
+    for is_paused in [true, false] {
+        let (mut fixture, mut client, messages) = create_fixture();
+        let members = [5, 6].map(|index| get_decision_node(0, index));
+        let orders = [(); 2].map(|()| client.sign_order(&mut fixture, HOLDING));
+        orders.iter().zip(members).for_each(|(order, member)| send_request(&mut fixture, order, member));
+        fixture.run_for(100);
+        if !is_paused {
+            fixture.simulation.conditions.sync_delay_ms = 1_200..=1_200;
+        }
+        for (order, member) in orders.iter().zip(members) {
+            send_award(&mut fixture, order, member, None);
+            fixture.run_for(50);
+        }
+        if is_paused {
+            fixture.simulation.pause_node(get_gateway(DEALER));
+            fixture.run_for(1_500);
+            fixture.simulation.resume_node(get_gateway(DEALER));
+        }
+        fixture.run_until(|_| !messages.borrow().fundings.is_empty());
+        fixture.run_for(20);
 
-    assert_eq!((fixture.count_trades(), count_requests(&fixture, DEALERS[0])), (1, 1));
-    fixture.wait_for_settlement("a", DEALER);
+        report_win(&mut fixture, &orders[0], &[3, 4, 5]);
+        fixture.run_for(3_000);
+
+        assert_eq!(messages.borrow().fundings.len(), 1, "is_paused {is_paused}");
+    }
 }
 
 #[test]
