@@ -16,6 +16,8 @@ use super::{
 
 impl Attempt {
     /// Returns when all members must ask the dealers, if reports that follow the leader's would come too late.
+    ///
+    /// The dealers see a probe, so its time must not depend on the order's deadline beyond the attempt's expiry.
     pub fn find_early_probe_ms(&self) -> Option<u64> {
         let waiver_ms = self.local_expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
         let probe_duration_ms = self.timeout_ms - self.sent_ms + REPORT_DELAY_MS + WAIT_REVIEW_INTERVAL_MS;
@@ -25,7 +27,7 @@ impl Attempt {
         if self.plan.needs_early_probe {
             Some(self.sent_ms)
         } else {
-            (self.plan.is_last && probe_ms < self.sent_ms + probe_duration_ms).then_some(probe_ms)
+            (probe_ms < self.sent_ms + probe_duration_ms).then_some(probe_ms)
         }
     }
 }
