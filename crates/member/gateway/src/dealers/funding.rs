@@ -105,6 +105,12 @@ fn list_needs(legs: &[(AssetId, u64)]) -> SmallVec<[Need; 1]> {
     legs.iter().map(|&(asset, amount)| Need::new(asset, amount)).collect()
 }
 
+/// Returns whether `held` has the assets of `legs`, and at least their amounts.
+fn covers_legs(held: &[(AssetId, u64)], legs: &[(AssetId, u64)]) -> bool {
+    held.len() == legs.len()
+        && legs.iter().all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
+}
+
 /// Returns the amount of `asset` that `dealer` may quote against: its settled total less its certified trades.
 pub(super) fn get_quotable_total(accounts: &Accounts, dealer: AccountIndex, asset: &AssetId) -> u128 {
     accounts[dealer].get_funds().allocator.get_uncertified_total(asset)
@@ -117,19 +123,16 @@ impl Reservation {
 
     /// Returns whether its notes, or those that it waits for, can fund `legs` too.
     fn can_serve(&self, accounts: &Accounts, legs: &[(AssetId, u64)]) -> bool {
-        let covers = |held: &[(AssetId, u64)]| {
-            held.len() == legs.len()
-                && legs
-                    .iter()
-                    .all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
-        };
         match self.hold {
-            Hold::Waiting { .. } => covers(&self.legs),
+            Hold::Waiting { .. } => covers_legs(&self.legs, legs),
             Hold::Preempted { .. } | Hold::Released => false,
             _ => accounts[self.pair.0].get_funds().create_funding(&self.inputs).is_some_and(|funding| {
                 let totals =
                     funding.get_totals().iter().map(|total| total.value.try_into().unwrap_or(u64::MAX));
-                covers(&Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(totals)))
+                covers_legs(
+                    &Vec::from_iter(list_input_assets(funding.get_inputs()).into_iter().zip(totals)),
+                    legs,
+                )
             }),
         }
     }
@@ -147,6 +150,13 @@ impl Reservations {
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         (!self.reservations.is_empty()).then_some(self.next_check_ms)
+    }
+
+    /// Returns whether the reservation `id` holds notes for a certified trade of at least `legs`.
+    pub fn is_certified_for(&self, id: ReservationId, legs: &[(AssetId, u64)]) -> bool {
+        self.reservations.get(&id).is_some_and(|reservation| {
+            matches!(reservation.hold, Hold::Certified { .. }) && covers_legs(&reservation.legs, legs)
+        })
     }
 
     /// Returns whether `dealer` may quote for `legs`.

@@ -122,6 +122,12 @@ impl Dealers {
         legs: &[(AssetId, u64)],
     ) -> Option<DeclineReason> {
         let (open, dealer) = (&self.quotes[&key], key.1);
+        // The certified trade of another attempt at this order does not count against this one.
+        let attempts = self.quotes.list_attempts(dealer, open.order_alias);
+        let mut related_ids = attempts.iter().filter_map(|other| self.quotes[other].reservation);
+        if related_ids.any(|id| self.reservations.is_certified_for(id, legs)) {
+            return None;
+        }
         // Every leg is counted, so that the budget for one asset does not show the result for another.
         let admitted_legs = legs.iter().filter(|leg| {
             let holding = get_quotable_total(&context.accounts, dealer, &leg.0);
