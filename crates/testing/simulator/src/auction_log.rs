@@ -34,13 +34,14 @@ pub fn log_message(recorder: &Recorder, sender: &PublicKey, envelope: &Envelope)
         }
         Ok(ToVenue::Responses(responses)) => {
             for (digest, response) in responses {
+                let deadline_ms = response.get_award_deadline_ms();
                 let kind = match response {
                     Response::Quote(..) => "quote",
                     Response::Decline { .. } => "decline",
                     Response::Timeout { .. } => "timeout",
                     Response::VenueDecline { .. } => "venue decline",
                 };
-                log_item(digest, format_args!("{kind}"));
+                log_item(digest, format_args!("{kind} with award_deadline_ms {deadline_ms:?}"));
             }
         }
         Ok(ToVenue::Fundings(fundings)) => {

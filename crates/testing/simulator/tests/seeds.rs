@@ -98,3 +98,15 @@ fn reproduce_a_run_from_its_seed() {
 fn keep_the_best_quote_for_a_short_lived_order_across_a_restart_that_follows_a_disk_loss() {
     check_report(&run_seed(305_835));
 }
+
+/// A dealer ignores its awards, after lying provers or a halt have delayed a burst of trades.
+#[test]
+fn trade_beside_a_dealer_that_ignores_awards_after_a_short_overload_of_the_ledger() {
+    [143, 270].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The client's gateway is wiped after a match that the ledger later refuses, and the dealer can deliver only once.
+#[test]
+fn keep_the_best_quote_of_a_dealer_whose_holding_is_certified_for_an_earlier_attempt() {
+    check_report(&run_seed(227));
+}

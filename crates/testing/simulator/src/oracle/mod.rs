@@ -209,8 +209,11 @@ impl Oracle {
     fn record_order(&mut self, order: Arc<Order>) -> CheckResult {
         let (order_id, venues) =
             (order.request.terms.reference.clone(), order.get_authorization().venues.clone());
+        let min_expiry_ms = order.terms.min_quote_expiry_ms;
         let Some(digest) = self.notes.record_order(Arc::unwrap_or_clone(order)) else { return Ok(()) };
-        self.recorder.append_log(format_args!("{order_id}: attempt {digest:.8} at venues {venues:?}"));
+        self.recorder.append_log(format_args!(
+            "{order_id}: attempt {digest:.8} at venues {venues:?}, min_quote_expiry_ms {min_expiry_ms}"
+        ));
         let sent_ms = self.recorder.get_time_ms().saturating_sub(self.trading_start_ms);
         self.attempts.entry(order_id.clone()).or_default().push(SentAttempt { digest, sent_ms, venues });
         self.check_new_attempt(&order_id)

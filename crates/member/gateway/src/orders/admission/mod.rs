@@ -43,6 +43,8 @@ const MIN_EXCESS_MATCHES: usize = 8;
 const MAX_LATE_NOTE_WAITERS: usize = 256;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
 const STALL_TIMEOUT_MS: u64 = 3_000;
+/// Only credits hide an overload of the ledger, so it is assumed for no longer than this after orders last needed them.
+const UNMETERED_OVERLOAD_MS: u64 = 5_000;
 /// Credits also return with time alone.
 const CREDIT_POLL_INTERVAL_MS: u64 = 20;
 
@@ -167,7 +169,7 @@ impl Admission {
     }
 
     pub fn is_ledger_overloaded(&self, now_ms: u64) -> bool {
-        now_ms < self.ledger_overloaded_until_ms
+        now_ms < self.ledger_overloaded_until_ms.min(self.metered_until_ms + UNMETERED_OVERLOAD_MS)
     }
 
     pub fn is_stalled(&self, now_ms: u64) -> bool {
