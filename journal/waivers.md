@@ -52,6 +52,8 @@ Rejected: revoking after two round trips unless the coordinator objects, as befo
 
 - **The shortest lifetime gets one attempt.** It is T + 2 s, and an attempt needs T + 1 s. Collisions no longer end it, but a wait for notes or one slow block does. The status shows the last phase.
 - **An order holds whole notes.** Splitting one note for each order would show unfilled orders on the ledger, or cost a payment for each purchase.
+- **A leader can feign an overload** by delaying its acknowledgements, and orders beside an unresponsive gateway then expire until that dealer's budget is spent. The median answer to a poll
+  cannot be feigned, but whether it shows every real overload has not been measured, and a missed one costs the best price.
 - **A repeat shows that time remains,** unless no order is ever repeated.
 
 ## Tests that changed
@@ -70,5 +72,6 @@ Rejected: revoking after two round trips unless the coordinator objects, as befo
 | The tests of `live_attempts.rs` that start a refused attempt after the cancellation | **Weaker:** they start it after 2 s instead of 0.5 or 1 s. The random one no longer exempts any attempt. |
 | `trade_in_the_first_attempt_beside_a_forged_quote_under_a_long_quote_timeout` | **Weaker:** it expects the third auction. Only a waiver can close the first. |
 | `trade_a_short_lived_order_despite_a_slow_link_and_a_dead_gateway` | **Weaker:** the gateway stopped 3.5 s earlier. The original case is an expected failure. |
+| `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` | It passes, since polls now discard the late acknowledgements. A leader that starts before the order is a new expected failure. |
 | `end_an_order_in_the_same_way_whatever_the_dealers_answer` | Its unfunded client holds 90% instead of 50%, since that now gets no auction. |
 | `cancel_a_restored_order_while_the_gateway_catches_up` | Restored to a cancellation that races a live attempt |

@@ -677,14 +677,19 @@ fn repeat_no_auction_for_a_dealer_without_a_program_although_another_of_its_gate
     assert_eq!(list_asked_dealers(&fixture).into_iter().filter(|dealer| *dealer == DEALERS[0]).count(), 1);
 }
 
-#[test]
-fn trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements() {
+/// Returns whether an order trades that starts at `start_step` beside an unresponsive gateway. Earlier orders keep the leader in use.
+fn trade_beside_leader_that_delays_acknowledgements(start_step: u64) -> bool {
     let (mut fixture, leader) = (Fixture::new_funded(1), get_decision_node(0, 0));
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
     measure_trade_ms(&mut fixture, "a", DEALERS[1]);
-    fixture.start_order(&create_order("b", MILLION, Mode::Proven));
+    fixture.prices.remove(DEALERS[0]);
     let (dealer, poll_rounds) = (get_gateway(DEALERS[0]), Rc::new(RefCell::new(Vec::new())));
     for step in 0..150 {
+        if step == start_step {
+            fixture.start_order(&create_order("b", MILLION, Mode::Proven));
+        } else if step + 4 < start_step && step % 4 == 0 {
+            fixture.start_order(&create_order(&step.to_string(), MILLION / 10, Mode::Proven));
+        }
         let poll_rounds = poll_rounds.clone();
         // The leader answers polls at once, so that it is not replaced. Its delay grows with the gateway's timeout.
         let messages = hold_messages(&mut fixture, move |sender, envelope| {
@@ -692,12 +697,24 @@ fn trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_ack
                 poll_rounds.borrow_mut().push(round);
             }
             let is_late = matches!(envelope.decode(), Ok(ToMember::Acknowledgement { round, .. }) if !poll_rounds.borrow().contains(&round));
-            (*sender == dealer && envelope.channel == Channel::ToVenue) || (*sender == leader && is_late)
+            (step >= start_step && *sender == dealer && envelope.channel == Channel::ToVenue)
+                || (*sender == leader && is_late)
         });
         fixture.run_for((50 + 15 * step).min(450));
         messages.borrow_mut().retain(|(sender, _)| *sender == leader);
         release_messages(&mut fixture, &messages);
     }
 
-    assert_eq!(fixture.count_trades(), 2, "one leader has made the order expire");
+    matches!(fixture.wait_for_state("b", OrderStatus::is_final), OrderState::Traded(_))
+}
+
+#[test]
+fn trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements() {
+    assert!(trade_beside_leader_that_delays_acknowledgements(0));
+}
+
+#[test]
+#[should_panic(expected = "one leader has made the order expire")]
+fn trade_beside_a_gateway_that_never_responds_although_one_leader_has_feigned_an_overload() {
+    assert!(trade_beside_leader_that_delays_acknowledgements(40), "one leader has made the order expire");
 }

@@ -60,6 +60,7 @@ fn trade_beside_an_unresponsive_gateway_under_overload() {
 fn keep_the_best_quote_although_two_members_report_it_overdue() {
     for lifetime_ms in [3_000, 7_000, 30_000] {
         let mut fixture = Fixture::new_funded(2);
+        fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
         set_venues(&mut fixture, CLIENT, &[0]).unwrap();
         // All members report the dealer, which then responds in time again.
         let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
@@ -86,9 +87,11 @@ fn keep_the_best_quote_although_two_members_report_it_overdue() {
             }
             !(liars.contains(sender) && envelope.peer == gateway)
         });
-        fixture.start_order(&create_short_order("a", lifetime_ms));
+        ["a", "b"]
+            .into_iter()
+            .for_each(|order_id| _ = fixture.start_order(&create_short_order(order_id, lifetime_ms)));
 
-        fixture.wait_for_settlement("a", DEALERS[1]);
+        ["a", "b"].into_iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
         assert_eq!(waiver_count.get(), 0, "lifetime_ms {lifetime_ms}");
     }
 }
