@@ -53,7 +53,7 @@ Two premises caused most known issues of the trading path.
 | `sign_an_early_timeout_only_after_the_own_timer_also_with_an_empty_disk`, `certify_other_auctions_while_members_wait_for_an_unwatched_one`, `ask_an_omitted_dealer_again_after_forgetting_the_auction_of_a_held_proposal` | Signers have no timers, and never sign such an auction. |
 | `ignore_a_quote_that_a_gateway_sends_for_imminent_deadlines_only`, `ask_a_withholding_gateway_equally_often_whatever_the_deadline` | No venue knows an order's urgency, and no gateway withholds a request. |
 | `certify_no_auction_without_its_best_quote_while_two_gateways_have_backlogs`, `certify_every_order_while_one_gateway_has_a_backlog` | Now `certify_no_auction_without_its_best_quote_whatever_the_backlogs`. The client decides whether to trade without a dealer. |
-| `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget`, `stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late`, `refuse_the_quote_of_a_gateway_that_is_always_one_quote_timeout_late`, and the three unit tests of those budgets | A venue has no budget. The client's gateway has one for each dealer, so dealers at one gateway can now take turns. |
+| `wait_for_the_best_quote_after_another_dealer_of_its_gateway_has_used_up_its_budget`, `stop_waiting_for_a_gateway_whose_dealers_take_turns_at_answering_late`, `refuse_the_quote_of_a_gateway_that_is_always_one_quote_timeout_late`, and the three unit tests of those budgets | A venue has no budget. The client's gateway has one for each dealer, so dealers at one gateway can now take turns, as dealers at separate gateways always could. |
 | `include_a_quote_that_only_other_members_received` | The bound is 1,400 instead of 1,150 ms, since a backup runs the auction after the report, where a signer relayed the quote. |
 | `treat_a_dealer_with_an_invalid_quote_as_silent` | The bound is 1,350 instead of 1,150 ms, for the report at T + 250 ms. |
 | `refuse_invalid_orders_without_delaying_their_batch` | The bound is 160 instead of 150 ms, for the award. |
