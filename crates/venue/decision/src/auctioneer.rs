@@ -64,10 +64,11 @@ impl Auctioneer {
         self.book.get(order_digest).is_some_and(TrackedAuction::is_active)
     }
 
+    /// It includes an auction without a trade that this member has signed, whose batch may still be split.
     pub fn find_closed_auction(&self, order_digest: &Digest) -> Option<&TrackedAuction> {
-        self.book
-            .get(order_digest)
-            .filter(|tracked| matches!(tracked.get_state(), AuctionState::Proposing { .. }))
+        self.book.get(order_digest).filter(|tracked| {
+            matches!(tracked.get_state(), AuctionState::Proposing { .. } | AuctionState::Unmatched { .. })
+        })
     }
 
     /// Makes this member a coordinator of an admitted order that it does not coordinate yet.

@@ -82,8 +82,9 @@ impl Intake<'_> {
             return self.auctioneer.handle_waivers(self.context, gateway, waiver);
         }
         let is_cancelled = waiver.is_some_and(|waiver| waiver.is_cancellation());
-        if let Err(refusal) =
-            self.check_capacity(&order, assignment, is_cancelled).and_then(|()| self.check_terms(&order))
+        if let Err(refusal) = self
+            .check_capacity(&order, assignment, is_cancelled)
+            .and_then(|()| self.check_terms(&order, is_cancelled))
         {
             self.context.metrics.count_refusal(&refusal);
             self.context.send(gateway, &ToMember::Refused { order_digest, refusal });
@@ -148,8 +149,8 @@ impl Intake<'_> {
         }
     }
 
-    fn check_terms(&mut self, order: &Order) -> Result<(), OrderRefusal> {
-        if self.context.report_outdated_collar(order) {
+    fn check_terms(&mut self, order: &Order, is_cancelled: bool) -> Result<(), OrderRefusal> {
+        if !is_cancelled && self.context.report_outdated_collar(order) {
             return Err(OrderRefusal::Busy { retry_after_ms: MARKET_RETRY_MS });
         }
         let committee = &self.context.committee;

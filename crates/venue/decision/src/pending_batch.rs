@@ -48,7 +48,9 @@ impl PendingBatch {
 
     pub fn add_auction(&mut self, tracked: &TrackedAuction) {
         let (order_digest, auction) = (tracked.order_digest, tracked.get_auction().clone());
-        if let AuctionState::Proposing { missing_note: Some(note_id) } = tracked.get_state() {
+        if let AuctionState::Proposing { missing_note: Some(note_id) }
+        | AuctionState::Unmatched { missing_note: Some(note_id) } = tracked.get_state()
+        {
             self.missing_notes.insert(order_digest, note_id);
         }
         self.entries.push(BatchEntry { order_digest, auction, is_order_verified: tracked.is_order_verified });

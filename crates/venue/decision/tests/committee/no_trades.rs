@@ -1,6 +1,7 @@
 //! A member signs either trades or a no-trade result for an attempt, whatever a coordinator proposes.
 
-use vireo_market::{Auction, CANCELLATION_MASK};
+use vireo_decision::peer::PeerMessage;
+use vireo_market::{Auction, CANCELLATION_MASK, messages::ToVenue};
 
 use crate::fixture::*;
 
@@ -76,4 +77,23 @@ fn repeat_a_no_trade_result_and_award_nothing_after_a_restart() {
 
     let order = &fixture.orders[&order_digest];
     assert_eq!((order.no_match_reasons.len(), order.awards.len()), (6, 0));
+}
+
+#[test]
+fn propose_a_no_trade_result_again_if_its_batch_is_split() {
+    let mut fixture = Fixture::new(5);
+    // The other members know the first attempt as traded, so they refuse its cancellation.
+    let auctions = [(); 2].map(|()| fixture.create_auction());
+    let order_digests = auctions.each_ref().map(|auction| fixture.script_dealers(auction, &[SILENT_MS; 3]));
+    fixture.forge_proposal(0, 0, &auctions[..1]);
+    fixture.run_for(20);
+
+    let cancel = |index: usize| {
+        (auctions[index].order.clone().into(), Some(sign_waiver(order_digests[index], CANCELLATION_MASK)))
+    };
+    let poll = ToVenue::Poll { round: 0, backup_mask: 1, overdue_orders: vec![cancel(0), cancel(1)] };
+    fixture.send(get_gateway_key("client-0"), 0, &poll);
+    fixture.run_for(100);
+
+    assert_eq!([0, 1].map(|index| fixture.orders[&order_digests[index]].no_match_reasons.len()), [1, 7]);
 }
