@@ -8,14 +8,15 @@ use vireo_ceremony::PRICE_PUBLISHER_KEY_NAME;
 use vireo_crypto::SigningKey;
 use vireo_market::{Market, ReferenceData};
 use vireo_market_sync::{Delivery, MarketStore, Publisher, UpdatesFile};
+use vireo_protocol::limits::DECISION_QUORUM;
 use vireo_reports::{
     format_time,
     table::{Column, Table},
 };
 use vireo_runtime::{SystemClock, WallClock};
 use vireo_tables::{
-    TableOptions,
-    reference_data::{load_currency_values, load_reference_prices},
+    RowCountOption, TableOptions,
+    reference_data::{open_currency_table, open_price_table, read_currency_values, read_reference_prices},
 };
 
 use crate::{
@@ -70,6 +71,8 @@ pub struct PublishArguments {
     key: Option<PathBuf>,
     #[command(flatten)]
     table_options: TableOptions,
+    #[command(flatten)]
+    row_count: RowCountOption,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -137,11 +140,15 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
         );
     }
     network.read_reported_changes().await?;
+    let price_table = arguments.prices.map(|path| open_price_table(&path, options)).transpose()?;
+    let currency_table = arguments.currencies.map(|path| open_currency_table(&path, options)).transpose()?;
+    let tables = price_table.iter().chain(&currency_table);
+    let summaries = tables.map(|table| table.summarize()).collect::<Result<Vec<_>, _>>()?;
+    arguments.row_count.check_row_count(&summaries)?;
+    summaries.iter().for_each(|summary| vireo_commands::print_diagnostic!("{summary}"));
     let load_changes = |market: &Market| {
-        let prices =
-            arguments.prices.as_ref().map(|path| load_reference_prices(path, market, options)).transpose()?;
-        let values =
-            arguments.currencies.as_ref().map(|path| load_currency_values(path, options)).transpose()?;
+        let prices = price_table.as_ref().map(|table| read_reference_prices(table, market)).transpose()?;
+        let values = currency_table.as_ref().map(read_currency_values).transpose()?;
         anyhow::Ok(ReferenceData {
             prices: prices.unwrap_or_default(),
             currency_values: values.unwrap_or_default(),
@@ -153,10 +160,15 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len())
         })
     };
-    let (market, Delivery { stored_count, holder_count }) = create_publisher(&network)
+    let (market, Delivery { stored_count, holder_count, unconfirmed_venues }) = create_publisher(&network)
         .publish_prices(market, &signing_key, SystemClock.get_unix_time_ms(), count_changes)
         .await?;
     merge_and_save_market(&network, &market)?;
+    anyhow::ensure!(
+        unconfirmed_venues.is_empty(),
+        "the prices are published, but fewer than {DECISION_QUORUM} decision nodes of venues {unconfirmed_venues:?} \
+         have stored them, so those venues can still trade under the earlier collars; run this command again"
+    );
     arguments.format.print_result(
         &json!({
             "price_count": price_count,

@@ -57,8 +57,18 @@ impl Rules {
         self.version >= 2
     }
 
+    /// Returns whether a change from rules 1 to these is submitted only after the last trade without a date bound has expired.
+    pub fn records_coupons_at_adoption(self) -> bool {
+        self.version >= 3
+    }
+
     /// Returns whether a quote may have a [`crate::QuoteAuthorization::max_wall_time_ms`].
     pub fn allows_quote_wall_bounds(self) -> bool {
+        self.version >= 3
+    }
+
+    /// Returns whether each regular 30/360 coupon is the rate over the frequency, instead of its period's accrued interest.
+    pub fn has_equal_coupons(self) -> bool {
         self.version >= 3
     }
 }
@@ -78,6 +88,18 @@ impl Configuration {
             matches!(certified.get_change().action, ChangeAction::AdoptRules(rules) if rules.proof_scheme != scheme)
         })?;
         (scheme != self.parameters.proof_scheme).then_some(replacement.get_header().ledger_time_ms)
+    }
+
+    /// Returns the last rules that were adopted before `ledger_time_ms`.
+    pub fn find_rules_at(&self, ledger_time_ms: u64) -> Rules {
+        let adopted =
+            self.list_changes().iter().rev().find_map(|certified| match certified.get_change().action {
+                ChangeAction::AdoptRules(rules) if certified.get_header().ledger_time_ms < ledger_time_ms => {
+                    Some(rules)
+                }
+                _ => None,
+            });
+        adopted.unwrap_or(self.get_genesis_spec().get_rules())
     }
 
     /// Returns the rules that change `revision` adopted, or those of the genesis file for 0.

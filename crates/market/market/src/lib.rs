@@ -40,7 +40,8 @@ pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use day_count::DayCount;
 pub use decimal::{
-    DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_principal, format_amount, parse_amount,
+    DecimalError, MAX_AMOUNT, PRICE_SCALE, PRICE_SCALE_DIGITS, compute_price_range, compute_principal,
+    format_amount, parse_amount,
 };
 pub use denomination::DenominationError;
 pub use directory::*;
@@ -49,7 +50,7 @@ pub use instrument::{Instrument, InstrumentError, InstrumentKind};
 pub use openings::*;
 pub use order::*;
 pub use price_request::*;
-pub use proposal::MAX_ROLL_DAYS;
+pub use proposal::{MAX_MEMBERS_PER_GATEWAY, MAX_ROLL_DAYS};
 pub use publication::PricePublication;
 pub use quote::*;
 pub use ranking::{

@@ -15,7 +15,8 @@ use vireo_market::{
 use vireo_market_sync::MarketMessage;
 use vireo_protocol::{
     ChangeAction, DateBound, Event, GenesisSpec, Mode, Parameters, PaymentKind, Refusal, Rules, Submission,
-    rpc::OriginRange, wire::Envelope,
+    rpc::{LedgerResponse, OriginRange, ReadResult},
+    wire::{Channel, Envelope},
 };
 use vireo_prover::{
     PaymentDraft, PayoutDraft, Remittance, create_payment_with_remittance,
@@ -978,12 +979,67 @@ fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
 }
 
 #[test]
-#[should_panic(expected = "the moved coupon is unpaid")]
-fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
+fn report_a_moved_coupon_as_unannounced_until_the_issuer_announces_it() {
     let mut fixture = create_fixture(1);
+    let read_count = |fixture: &mut Fixture| {
+        fixture.run_for(5_000);
+        read_gauge(fixture.simulation.get_core(fixture.issuer), "vireo_issuer_unannounced_coupons")
+    };
     move_announced_period(&mut fixture);
+    assert_eq!((read_count(&mut fixture), list_unpaid_stages(&fixture)), (2.0, vec!["announcement"]));
 
-    assert_ne!(read_cash(&mut fixture)[1..], [0; 2], "the moved coupon is unpaid");
+    // The correction has also moved the previous coupon past the listing.
+    announce_dated_coupon(&mut fixture, "2027-01-30");
+    assert_eq!(read_count(&mut fixture), 1.0);
+    announce_coupon(&mut fixture);
+
+    assert_eq!((read_count(&mut fixture), list_unpaid_stages(&fixture)), (0.0, vec![]));
+    assert_eq!(list_coupon_statuses(&mut fixture, COUPON_DATE), [(true, 2, Some(0))]);
+}
+
+fn read_gauge(core: &impl vireo_runtime::Core, series: &str) -> f64 {
+    let mut report = vireo_metrics::Report::default();
+    core.report_metrics(0, &mut report);
+    report.encode_text().lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap()
+}
+
+/// Returns the stages in which the second dealer has an unpaid coupon.
+fn list_unpaid_stages(fixture: &Fixture) -> Vec<&'static str> {
+    let core = fixture.simulation.get_core(fixture.best_dealer_gateway);
+    let is_unpaid = |stage: &&str| {
+        read_gauge(core, &format!("vireo_gateway_unpaid_coupon_age_seconds{{stage=\"{stage}\"}}")) > 0.0
+    };
+    ["pending_trade", "attestation", "announcement", "payment"].into_iter().filter(is_unpaid).collect()
+}
+
+#[test]
+fn pay_a_coupon_whose_attestations_all_arrive_after_their_timeout() {
+    let mut fixture = create_fixture(1);
+    let (responses, gateway) = (Rc::new(RefCell::new(Vec::new())), get_gateway(DEALERS[1]));
+    let held_responses = responses.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_held = envelope.peer == gateway
+            && matches!(envelope.decode(), Ok(LedgerResponse::Read { result: ReadResult::Holdings(_), .. }));
+        if is_held && !held_responses.borrow().contains(&(*sender, envelope.payload.clone())) {
+            held_responses.borrow_mut().push((*sender, envelope.payload.clone()));
+            return false;
+        }
+        true
+    });
+    announce_coupon(&mut fixture);
+    roll_date(&mut fixture, COUPON_DATE);
+    fixture.run_for(3_000);
+    let first_responses = responses.borrow().clone();
+    fixture.run_for(12_000);
+    assert_eq!(list_unpaid_stages(&fixture), ["attestation"]);
+
+    for (node, payload) in first_responses {
+        fixture
+            .simulation
+            .send_message(node, Envelope { peer: gateway, channel: Channel::LedgerResponse, payload });
+    }
+
+    assert_eq!(read_cash(&mut fixture)[2], 10 * COUPON_PER_MILLION);
 }
 
 #[test]
@@ -1092,14 +1148,15 @@ fn pay_the_coupon_on_more_notes_than_one_attestation_covers() {
 fn create_fixture_under_rules_1() -> (Fixture, ChangeAction) {
     let parameters = Parameters { proof_scheme: ProofScheme::Lookup, ..Default::default() };
     let spec = GenesisSpec { version: 1, ..create_genesis_spec(parameters) };
-    let adoption = ChangeAction::AdoptRules(Rules { version: 2, ..spec.get_rules() });
+    let adoption =
+        ChangeAction::AdoptRules(Rules { version: vireo_protocol::RULES_VERSION, ..spec.get_rules() });
     let mut fixture = Fixture::from_genesis(1, spec, false).fund_members();
     fixture.run_for(12_000);
     (fixture, adoption)
 }
 
 #[test]
-fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
+fn stage_a_roll_that_records_holders_directly_after_an_adoption() {
     let (mut fixture, adoption) = create_fixture_under_rules_1();
     commit_change(&mut fixture, adoption, &[]);
     fixture.run_for(2_000);
@@ -1108,7 +1165,7 @@ fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
     let action = ChangeAction::ChangeMarket { digest: update.compute_digest() };
     let message =
         MarketMessage::Stage { signed: Box::new(fixture.network.sign_change(action, Vec::new())), update };
-    assert!((0..1_000).any(|_| !ask_node(&mut fixture, "operator-0", &message).is_empty()));
+    assert!(!ask_node(&mut fixture, "operator-0", &message).is_empty());
 
     commit_update(&mut fixture, roll);
     announce_coupon(&mut fixture);
@@ -1117,8 +1174,7 @@ fn stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders() {
 }
 
 #[test]
-#[should_panic(expected = "no date roll of this network has recorded the holders")]
-fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2() {
+fn announce_a_coupon_whose_record_time_directly_follows_an_adoption() {
     let (mut fixture, adoption) = create_fixture_under_rules_1();
     schedule_coupon_roll(&mut fixture);
     commit_change(&mut fixture, adoption, &[]);
@@ -1126,6 +1182,8 @@ fn announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2(
     let distribution =
         Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: COUPON_DATE.parse().ok() };
     call_issuer(&mut fixture, IssuerCall::Announce(distribution)).unwrap();
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
 }
 
 fn list_withdrawals(fixture: &mut Fixture) -> Vec<Movement> {
@@ -1182,4 +1240,30 @@ fn reject_a_withdrawal_that_was_signed_under_rules_1() {
     assert_eq!(statuses, [Approved, Rejected, Approved, Rejected]);
     let balances = DEALERS.map(|dealer| fixture.get_balance(dealer, BOND_ID).iter().sum::<u64>());
     assert_eq!(balances, [10 * MILLION, 8 * MILLION]);
+}
+
+#[test]
+fn pay_a_30_360_coupon_under_the_rules_of_its_record_time() {
+    for (is_adopted_first, day_count) in [(true, 180), (false, 178)] {
+        let spec = GenesisSpec { version: 2, ..create_genesis_spec(Parameters::default()) };
+        let adoption = ChangeAction::AdoptRules(Rules { version: 3, ..spec.get_rules() });
+        let mut fixture = Fixture::from_genesis(1, spec, false).fund_members();
+        fixture.run_for(12_000);
+        correct_bond(&mut fixture, |bond| {
+            (bond.day_count, bond.coupon_percent) = ("30/360-US".parse().unwrap(), "3.6".parse().unwrap());
+            (bond.issue_date, bond.maturity_date) =
+                ("2026-08-31".parse().unwrap(), "2034-08-31".parse().unwrap());
+        });
+        if is_adopted_first {
+            commit_change(&mut fixture, adoption.clone(), &[]);
+        }
+        [COUPON_DATE, "2027-03-01"].into_iter().for_each(|date| roll_date(&mut fixture, date));
+        if !is_adopted_first {
+            commit_change(&mut fixture, adoption, &[]);
+        }
+
+        announce_dated_coupon(&mut fixture, "2027-02-28");
+
+        check_dealer_cash(&mut fixture, [day_count * MILLION / 1_000; 2]);
+    }
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod claim_defence;
 mod client;
+mod clock_steps;
 mod controls;
 mod cover_prices;
 mod deadlines;
@@ -31,6 +32,7 @@ mod price_requests;
 mod repeated_requests;
 mod restarts;
 mod rule_adoption;
+mod second_starts;
 mod shares;
 mod spoiled_attempts;
 mod unanswered_attempts;

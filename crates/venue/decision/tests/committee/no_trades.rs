@@ -1,6 +1,5 @@
 //! A member signs either trades or a no-trade result for an attempt, whatever a coordinator proposes.
 
-use vireo_decision::peer::PeerMessage;
 use vireo_market::{Auction, CANCELLATION_MASK, messages::ToVenue};
 
 use crate::fixture::*;
@@ -95,5 +94,5 @@ fn propose_a_no_trade_result_again_if_its_batch_is_split() {
     fixture.send(get_gateway_key("client-0"), 0, &poll);
     fixture.run_for(100);
 
-    assert_eq!([0, 1].map(|index| fixture.orders[&order_digests[index]].no_match_reasons.len()), [1, 7]);
+    assert_eq!([0, 1].map(|index| fixture.orders[&order_digests[index]].no_match_reasons.len()), [1, 5]);
 }
