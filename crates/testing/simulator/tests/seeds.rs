@@ -110,3 +110,9 @@ fn trade_beside_a_dealer_that_ignores_awards_after_a_short_overload_of_the_ledge
 fn keep_the_best_quote_of_a_dealer_whose_holding_is_certified_for_an_earlier_attempt() {
     check_report(&run_seed(227));
 }
+
+/// The best dealer's gateway reads the ledger over 500 ms later than the client's, and its quote has a short lifetime.
+#[test]
+fn keep_the_best_short_lived_quote_of_a_dealer_that_reads_the_ledger_late() {
+    [936, 1_097, 1_236].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}

@@ -10,6 +10,7 @@ use super::{
     funding::get_quotable_total,
     latest_block::compute_quote_wall_bound_ms,
     quote_state::{QuoteAction, QuoteEvent, Stage},
+    requests::compute_signing_time_ms,
     signing::UnsignedMessage,
 };
 use crate::{
@@ -174,6 +175,11 @@ impl Dealers {
         let lifetime_ms = lifetime_ms.unwrap_or(u64::MAX);
         let start_ms = match open.request_id {
             RequestId::AcceptedPrice(_) => context.estimate_ledger_time_ms(),
+            // A gateway that reads the ledger later than the client would sign a quote that is too short to win. A client
+            // can state any signing time, so it counts only if the wall time bound enforces the lifetime.
+            _ if context.configuration.get_rules().allows_quote_wall_bounds() => (self.latest_block)
+                .compute_max_ledger_time_ms(context)
+                .max(compute_signing_time_ms(context, &open.request)),
             _ => self.latest_block.compute_max_ledger_time_ms(context),
         };
         let times = &mut open.times;

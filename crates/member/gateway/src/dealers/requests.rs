@@ -51,7 +51,7 @@ fn is_request_live(context: &Context, request: &Request) -> bool {
 }
 
 /// Returns the ledger time at which a correct client has signed `request`.
-fn compute_signing_time_ms(context: &Context, request: &Request) -> u64 {
+pub(super) fn compute_signing_time_ms(context: &Context, request: &Request) -> u64 {
     let reduction_ms = ATTEMPT_MARGIN_MS.min(request.terms.expiry_reduction_ms.into());
     let full_expiry_ms = request.authorization.body.expiry_ms.saturating_add(reduction_ms);
     full_expiry_ms.saturating_sub(context.get_attempt_lifetime_ms())
