@@ -292,9 +292,10 @@ fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, deale
     }
     model.delays_ms.sort_unstable();
     let trade_count = model.delays_ms.len();
-    let [p99, p999, max] = [990, 999, 1000].map(|rank| model.delays_ms[(trade_count - 1) * rank / 1000]);
+    let [p50, p99, p999, max] =
+        [500, 990, 999, 1000].map(|rank| model.delays_ms[(trade_count - 1) * rank / 1000]);
     println!(
-        "| {name} | {} | {p99} / {p999} / {max} | {:.2} | {} / {} | {} / {} | {:.2} / {:.2} | {:.2} |",
+        "| {name} | {} | {p50} / {p99} / {p999} / {max} | {:.2} | {} / {} | {} / {} | {:.2} / {:.2} | {:.2} |",
         orders.len(),
         model.input_count as f64 / trade_count as f64,
         model.split_count,
@@ -309,7 +310,7 @@ fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, deale
 
 fn main() {
     println!(
-        "| scenario | orders | wait ms p99 / p99.9 / max | inputs a trade | splits / outputs \
+        "| scenario | orders | wait ms p50 / p99 / p99.9 / max | inputs a trade | splits / outputs \
          | shortfalls / unfunded | notes a holding, start / end | first dealer's µs an order |"
     );
     let create_flow = |rate: usize, seconds: usize, min_dealer_count, hot_share| {
@@ -340,5 +341,14 @@ fn main() {
             .map(|order| Order { assets: [0, CURRENCY_COUNT], ..order })
             .collect();
         run_scenario(&name, &orders, DEALER_COUNT, 105);
+    }
+    for (name, assets) in [("buys", [0, CURRENCY_COUNT]), ("sales", [CURRENCY_COUNT, 0])] {
+        let orders = generate_orders(600, 200, 1, 3, 0.0).into_iter().map(|order| Order { assets, ..order });
+        run_scenario(
+            &format!("600 {name} in 200 ms from one deposit"),
+            &Vec::from_iter(orders),
+            usize::MAX,
+            105,
+        );
     }
 }
