@@ -93,26 +93,27 @@ impl<H: Copy> NotePool<H> {
             .max(spendable_size + 1)
     }
 
-    /// Takes up to `max_count` waiters that `input_total` covers from the head of the queue, while the other free notes
-    /// total less than the waiters' amounts. Returns their tickets and amounts.
+    /// Takes up to `max_count` waiters that `input_total` covers out of the queue, smallest first, while the other free
+    /// notes total less than the waiters' amounts. Returns their tickets and amounts.
     ///
-    /// It stops at a request for several assets, since those must get their notes in one order.
+    /// An exact note takes nothing that an earlier, covered waiter needs.
     fn take_exact_waiters(&mut self, input_total: u64, max_count: usize) -> (Vec<Ticket>, Vec<u64>) {
         let free_total = self.notes.get_free_total() - u128::from(input_total);
         let mut waiting_total: u128 = self.waiters.values().map(|waiter| u128::from(waiter.amount)).sum();
         let (mut tickets, mut amounts, mut remainder) = (Vec::new(), Vec::new(), input_total);
-        while tickets.len() < max_count
-            && free_total < waiting_total
-            && let Some(entry) = self.waiters.first_entry()
-            && entry.get().has_single_asset()
-            && entry.get().amount <= remainder
-        {
-            let (ticket, waiter) = entry.remove_entry();
-            remainder -= waiter.amount;
-            waiting_total -= u128::from(waiter.amount);
+        let is_covered = self.committed_total <= self.notes.get_total();
+        let waiters = self.waiters.iter().filter(|(_, waiter)| is_covered && waiter.has_single_asset());
+        let mut waiters: Vec<_> = waiters.map(|(ticket, waiter)| (waiter.amount, *ticket)).collect();
+        waiters.sort_unstable();
+        for (amount, ticket) in waiters.into_iter().take(max_count) {
+            if amount > remainder || waiting_total <= free_total {
+                break;
+            }
+            remainder -= amount;
+            waiting_total -= u128::from(amount);
             tickets.push(ticket);
-            amounts.push(waiter.amount);
-            self.split_waiters.insert(ticket, waiter);
+            amounts.push(amount);
+            self.split_waiters.extend(self.waiters.remove_entry(&ticket));
         }
         (tickets, amounts)
     }
