@@ -77,6 +77,7 @@ impl Dealers {
                     self.send_funding(key, sender);
                 }
             }
+            (QuoteAction::None, Some(id)) if is_new_member => self.reservations.record_awarder(id, sender),
             (QuoteAction::SendFunding, _) => self.send_funding(key, sender),
             _ => {}
         }

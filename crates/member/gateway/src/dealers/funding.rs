@@ -269,6 +269,14 @@ impl Reservations {
         }
     }
 
+    /// Handles another member's award of a quote that waits for notes, which may then preempt the first member's holds.
+    pub fn record_awarder(&mut self, id: ReservationId, member: PublicKey) {
+        let is_waiting = |reservation: &&mut Reservation| matches!(reservation.hold, Hold::Waiting { .. });
+        if let Some(reservation) = self.reservations.get_mut(&id).filter(is_waiting) {
+            reservation.member = member;
+        }
+    }
+
     /// Handles a further award of a funded quote. Returns whether its notes are held, so that it may be sent again.
     pub fn renew_hold(
         &mut self,
