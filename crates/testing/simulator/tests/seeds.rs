@@ -116,3 +116,9 @@ fn keep_the_best_quote_of_a_dealer_whose_holding_is_certified_for_an_earlier_att
 fn keep_the_best_short_lived_quote_of_a_dealer_that_reads_the_ledger_late() {
     [936, 1_097, 1_236].into_iter().for_each(|seed| check_report(&run_seed(seed)));
 }
+
+/// Two members award every quote while the best dealer sells out, and the correct members award one that already waits.
+#[test]
+fn keep_the_best_quote_although_two_members_fill_its_queue_with_losing_quotes() {
+    [1_875, 2_225].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}

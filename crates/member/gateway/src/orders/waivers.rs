@@ -113,7 +113,8 @@ impl Progress {
             if matched.is_none() {
                 health.charge_wait(now_ms, *dealer, &wait);
             }
-            match health.select_waiver_time_ms(now_ms, dealer, &wait) {
+            // Only a lying member reports a dealer within its quote timeout.
+            match health.select_waiver_time_ms(now_ms, dealer, &wait).map(|time_ms| time_ms.max(timeout_ms)) {
                 Some(waiver_ms) if waiver_ms <= now_ms => reports.waived_dealers |= mask,
                 waiver_ms => {
                     next_review_ms = next_review_ms.min(waiver_ms.unwrap_or(u64::MAX));

@@ -15,8 +15,8 @@ use crate::{
 
 #[derive(Default)]
 pub struct Fundings {
-    /// By note, the order id of the latest funding that names it, and the time at which that was first sent.
-    latest_uses: BTreeMap<Nullifier, (String, u64)>,
+    /// By note, the order id of the latest funding that names it, the time at which that was first sent, and its expiry.
+    latest_uses: BTreeMap<Nullifier, (String, u64, u64)>,
     /// The orders of which the ledger has accepted or refused a trade.
     pub decided_orders: BTreeSet<String>,
     /// The order id and the winner of each certified or accepted trade.
@@ -51,12 +51,15 @@ impl Oracle {
         if dealer == LYING_DEALER || self.has_lost_disk(dealer) {
             return Ok(());
         }
+        let ledger_time_ms = self.get_header().ledger_time_ms;
         for note in list_input_nullifiers(body.dealer, &body.inputs) {
-            let latest_use = self.fundings.latest_uses.entry(note).or_insert((order_id.clone(), now_ms));
-            let (other_id, sent_ms) = latest_use.clone();
+            let latest_use =
+                self.fundings.latest_uses.entry(note).or_insert((order_id.clone(), now_ms, body.expiry_ms));
+            let (other_id, sent_ms, expiry_ms) = latest_use.clone();
             if other_id != order_id {
-                *latest_use = (order_id.clone(), now_ms);
+                *latest_use = (order_id.clone(), now_ms, body.expiry_ms);
                 let is_released = now_ms - sent_ms >= PREEMPTION_DELAY_MS / 2
+                    || expiry_ms <= ledger_time_ms
                     || self.fundings.decided_orders.contains(&other_id);
                 require!(
                     P12,
