@@ -16,7 +16,7 @@ For each asset, n is the number of requests that are queued or hold notes.
    by its arrival that its minimum does not remain. Later proceeds can serve it, but cannot keep it waiting.
 2. **Size.** With n of at least 3, free notes above 3 × `size` are split, where `size` is the total divided by 4n.
 3. **Minimum size.** `size` is at least the committed total divided by 2n, and 1/512 of the first waiter's amount.
-4. **Exact notes.** While the free notes total less than the waiters' amounts, a split first makes one exact note for each.
+4. **Exact notes.** While the free notes total less than the waiters' amounts, a split first makes one exact note for each, smallest first.
 5. **Padding.** A split's output count follows from n and its inputs' share of the holding. Zeros fill it.
 6. **Dust.** A grant takes up to two of the smallest notes while more than 8n + 16 are free.
 
@@ -49,8 +49,17 @@ Each row below removes one rule. Cells are the wait at p99 / p99.9, and the spli
 | 5. Padding | 255 / 545; 25,587 | 696 / 816; 54,062 | 1,220 / 1,275; 4,270 | The count would show the ratio of the requests to the holding. |
 | 6. Dust | 255 / 545; 25,665 | 707 / 1,037; 113,201 | unchanged | 0.6 fewer inputs a trade, but the notes of a holding grow from 6.2 to 6.9 in a minute instead of falling to 5.8. |
 
+Both tables have exact notes in the order of the queue. Smallest first came later. It lowers the sellout's p99 from 696 to 623 ms, and the median of 600
+sales from one deposit from 530 to 424 ms. It raises the sellout's p99.9 from 825 to 1,233 ms, because the largest requests wait longer.
+
+**A burst is still slow.** Its split starts at the third order, when nothing shows how large the burst will be, so its outputs are split again. The dealers then do the
+same. On 49 processes of a loaded machine, one run each, the medians of six bursts of 600 orders were 1.7 to 3.1 s with a development build, and 1.0 to 1.9 s with the
+previous release. The slowest order took 5.7 s instead of 56 s. Neither is a timing result.
+
 ## Options that were not chosen
 
+- **Serving later waiters while the first lacks notes,** as long as their excess is uncommitted. It lowered the sellout's p99 by 15 ms, and changed no burst.
+- **Up to 64 more notes in each pool,** in anticipation of a burst. It made 6 to 16 times the outputs at 2,500/s, and changed no burst's median by over 5%.
 - **Eight notes a request, split above 6 × `size`,** as first designed. It makes 29 to 67% more outputs in the five flows. Its p99 in one bond
   is better (133 ms), and its p99.9 in the sellout is worse (1,270 ms).
 - **An output count that depends on n alone.** Each large note of proceeds in a busy pool would then cost hundreds of outputs. It was not measured. A dealer's
