@@ -118,7 +118,7 @@ impl Adversary {
                 && [FalseClaim, ForgedTrade].into_iter().any(|lie| self.plan.has_venue_behavior(venue, lie))
         });
         let locks_notes = self.has_node_behavior(&node, AwardedLoser);
-        if !locks_notes && !(supplies_forger && self.rng.random()) {
+        if !(locks_notes || (supplies_forger && self.rng.random())) {
             return;
         }
         for (order_digest, response) in responses {
