@@ -29,6 +29,9 @@ Two premises caused most known issues of the trading path.
 | Waivers | Signers lose their timers, watches and relays. No number of lying members can omit a quote without the client's signature. | A dealer that reaches every member but the leader costs 250 ms more (below). Each no-trade result is synced. |
 | The allocator | That p99 falls to 276 ms, and the busiest dealer's allocator takes 1.2 instead of 4.3 µs an order (model). | A trade in a burst has about 10 inputs instead of 4 to 5. |
 
+All three together, in one replay of a dealer that sells out (`small`, 6,000 orders at 300/s, a machine too loaded for timing): no wrong winner or missing trade, and
+11.75% of orders without their best quote, where the workload's funding forces about 11.62%.
+
 ## Rules that differ from the plan
 
 | Planned | Built | Why |
