@@ -135,6 +135,19 @@ def test_deliver_a_request_that_precedes_the_reconnection_after_a_restart(sandbo
     assert references.count(reference) == 1
 
 
+def test_show_that_a_cancelled_order_can_trade_while_its_venue_is_paused(sandbox: Sandbox) -> None:
+    names = [node["name"] for node in sandbox.load_endpoints()["nodes"]]
+    order = {"order_id": "cancelling", "lines": [LINE], "dealers": ["dealer-2"], "lifetime_ms": 600_000}
+    with pause_nodes(sandbox, [name for name in names if "decision" in name]):
+        call_api(sandbox, "client-1", "/v1/orders", order)
+        # The payment's receipt follows the sync of the attempt, which is then sent.
+        send_transfer(sandbox, "after-attempt", "client-3")
+        cancellation = sandbox.send_request("client-1", "POST", "/v1/orders/cancelling/cancel").json()
+
+    assert (cancellation["status"], cancellation["is_cancelling"]) == ("failed", True)
+    assert "is_cancelling" not in call_api(sandbox, "client-1", "/v1/orders/cancelling?wait_ms=60000")
+
+
 def test_cancel_an_order_during_the_catch_up_whatever_its_min_height(sandbox: Sandbox) -> None:
     names = [node["name"] for node in sandbox.load_endpoints()["nodes"]]
     order = {"order_id": "starting", "lines": [LINE], "dealers": ["dealer-2"], "lifetime_ms": 600_000}

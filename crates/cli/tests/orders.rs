@@ -96,7 +96,8 @@ fn trade_no_order_that_was_stopped_during_a_halt() {
     test.submit_order("kept", &format!("{long_buy} --no-wait"), 0);
     // The venue can match the orders before one is cancelled and the default lifetime ends.
     thread::sleep(Duration::from_secs(1));
-    test.run_vireo("order cancel cancelled --no-wait");
+    let cancellation = test.run_vireo("order cancel cancelled --no-wait");
+    assert!(cancellation.contains("can still trade"), "{cancellation}");
     wait_until(|| {
         !test.create_command("order status default --member client-2").output().unwrap().status.success()
     });
