@@ -38,7 +38,10 @@ A venue certifies only complete auctions, and the client's signature excuses a m
 - **A probe at the start of every short order was too much.** It now comes as late as the waiver allows, and at least 250 ms after the start, when most auctions have ended.
 - **A probe only for orders near their deadline told the dealers so,** under a quote timeout above 2 s. Its time now depends only on the attempt's expiry, which the request shows anyway.
 - **A waiver hid ignored awards.** A dealer that was confirmed late was waived at the leader's first report, before five members had reported the award, so it was never counted: four
-  of four orders asked it. An awarded dealer is now probed at once, and waived only after five reports, or at the last moment.
+  of four orders asked it. An awarded dealer is now probed at once, and its budget ends the wait only after five reports.
+- **A last attempt waived an honest winner whose notes waited 2 s for a slow ledger.** An awarded dealer now has until 1.5 s before the attempt's expiry. Never waiving it would let it stop short orders.
+- **A past overload excuses a missing response for 30 s, but an unfunded award only while orders need credits.** With 30 s for both, a dealer that ignored awards made orders expire after each halt.
+  With the short time for both, a gateway that still had a backlog lost its best quote.
 - **An award can expire before a backup repeats it.** That counts once three members have reported both the award and the expiry, or three successive leaders the expiry.
 - **Counting every shortfall excluded an honest dealer.** One that can fill one of two simultaneous orders gains a debt of 4 and loses 1 in each round, and reaches the limit in seven.
   A shortfall no longer counts within 2 s of the dealer's delivery of that asset to the same gateway. With four trades in 2 s, a dealer already had that freedom.

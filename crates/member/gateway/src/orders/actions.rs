@@ -74,6 +74,8 @@ impl Orders {
                 .min(order.bounds.stop_ms.saturating_sub(now_ms)),
             is_overloaded: self.admission.is_ledger_overloaded(now_ms)
                 || context.venues.is_overloaded(now_ms),
+            was_overloaded: self.admission.was_ledger_overloaded(now_ms)
+                || context.venues.is_overloaded(now_ms),
             is_halted: self.admission.is_stalled(now_ms),
         }
     }

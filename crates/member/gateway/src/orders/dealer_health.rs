@@ -27,6 +27,8 @@ pub(super) struct Wait {
     pub expiry_ms: u64,
     /// Whether five members have reported the dealer, for this attempt or during it.
     pub is_confirmed: bool,
+    /// Whether the dealer has the best quote and holds the award, for which its notes may wait on a slow ledger.
+    pub is_awarded: bool,
     /// Whether the dealer holds the award, and under five members have reported that. A waiver would then end the
     /// auction before the ignored award can be counted.
     pub is_award_unconfirmed: bool,
@@ -177,7 +179,7 @@ impl DealerHealth {
             [
                 wait.do_responses_expire.then_some(0),
                 (is_budget_spent && !wait.is_award_unconfirmed).then_some(wait.timeout_ms + FREE_WAIT_MS),
-                wait.is_last_attempt.then(|| match wait.is_award_unconfirmed {
+                wait.is_last_attempt.then(|| match wait.is_awarded {
                     true => (wait.timeout_ms + MAX_WAIT_MS)
                         .min(wait.expiry_ms.saturating_sub(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS)),
                     false => wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS),
@@ -200,6 +202,7 @@ mod tests {
         timeout_ms: 1_000,
         expiry_ms: 7_000,
         is_confirmed: true,
+        is_awarded: false,
         is_award_unconfirmed: false,
         do_responses_expire: false,
         is_last_attempt: false,
@@ -265,7 +268,7 @@ mod tests {
             (WAIT, None),
             (last_wait, Some(4_000)),
             (Wait { expiry_ms: 4_000, ..last_wait }, Some(1_000)),
-            (Wait { expiry_ms: 4_000, is_award_unconfirmed: true, ..last_wait }, Some(2_500)),
+            (Wait { expiry_ms: 4_000, is_awarded: true, ..last_wait }, Some(2_500)),
             (expiring_wait, Some(0)),
             (Wait { is_confirmed: false, ..expiring_wait }, None),
             (Wait { is_halted: true, ..expiring_wait }, None),

@@ -27,6 +27,9 @@ pub(super) struct Conditions {
     pub remaining_ms: u64,
     /// Whether the ledger, the venues or this gateway are overloaded, so that a correct dealer may be late.
     pub is_overloaded: bool,
+    /// Whether they have been recently, so that a correct dealer may still have a backlog of requests. One that has
+    /// responded in time has none, so this excuses no unfunded award.
+    pub was_overloaded: bool,
     pub is_halted: bool,
 }
 
@@ -52,7 +55,8 @@ impl FailedMatch {
     pub fn is_attributable(self, conditions: &Conditions) -> bool {
         match self {
             Self::Equivocation => true,
-            Self::IgnoredAward | Self::InputSpent => !conditions.is_overloaded && !conditions.is_halted,
+            Self::IgnoredAward => !conditions.is_overloaded && !conditions.is_halted,
+            Self::InputSpent => !conditions.was_overloaded && !conditions.is_halted,
             Self::QuoteExpired => false,
         }
     }
@@ -104,7 +108,7 @@ impl History {
         failure_count >= MAX_EXCUSED_MATCHES
             || attributable_count >= MAX_FAILED_MATCHES
             || (failure_count >= MAX_FAILED_MATCHES
-                && !conditions.is_overloaded
+                && !conditions.was_overloaded
                 && conditions.is_deadline_near(1))
     }
 

@@ -97,6 +97,7 @@ impl Progress {
             if is_late || reports.overdue.find_dealers(DECISION_QUORUM) & mask != 0 {
                 reports.confirmed_dealers |= mask;
             }
+            let is_awarded = awarded_dealers & mask != 0;
             let wait = Wait {
                 timeout_ms,
                 expiry_ms: local_expiry_ms,
@@ -107,7 +108,8 @@ impl Progress {
                     != 0,
                 do_responses_expire: self.history.do_responses_expire(),
                 is_last_attempt: plan.is_last,
-                is_overloaded: conditions.is_overloaded,
+                is_overloaded: if is_awarded { conditions.is_overloaded } else { conditions.was_overloaded },
+                is_awarded,
                 is_halted: conditions.is_halted,
             };
             if matched.is_none() {

@@ -135,6 +135,20 @@ fn repeat_an_auction_without_a_trade_only_while_its_silent_dealer_may_be_restart
 }
 
 #[test]
+fn keep_the_best_quote_of_a_short_lived_order_whose_funding_takes_seconds() {
+    let mut fixture = Fixture::new_funded(7);
+    let fundings = hold_messages(&mut fixture, |sender, envelope| {
+        *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+    fixture.start_order(&create_short_order("a", 5_000));
+    fixture.run_for(3_000);
+
+    release_messages(&mut fixture, &fundings);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
 fn waive_no_running_dealer_during_a_halt() {
     let mut fixture = Fixture::new_funded(5);
     let messages = hold_venue_messages(&mut fixture, DEALERS[1]);

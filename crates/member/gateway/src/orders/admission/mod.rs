@@ -168,6 +168,11 @@ impl Admission {
         self.metered_until_ms = now_ms + self.period_ms;
     }
 
+    /// Returns whether matches have been late so recently that a dealer's gateway may still have a backlog.
+    pub fn was_ledger_overloaded(&self, now_ms: u64) -> bool {
+        now_ms < self.ledger_overloaded_until_ms
+    }
+
     pub fn is_ledger_overloaded(&self, now_ms: u64) -> bool {
         now_ms < self.ledger_overloaded_until_ms.min(self.metered_until_ms + UNMETERED_OVERLOAD_MS)
     }
