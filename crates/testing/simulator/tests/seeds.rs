@@ -122,3 +122,9 @@ fn keep_the_best_short_lived_quote_of_a_dealer_that_reads_the_ledger_late() {
 fn keep_the_best_quote_although_two_members_fill_its_queue_with_losing_quotes() {
     [1_875, 2_225].into_iter().for_each(|seed| check_report(&run_seed(seed)));
 }
+
+/// The best dealer's notes wait for a ledger whose leaders fail, while an order with a short lifetime is open.
+#[test]
+fn waive_no_awarded_dealer_while_the_ledger_is_delayed() {
+    [2_346, 2_877, 3_458].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}

@@ -77,6 +77,7 @@ impl Orders {
             was_overloaded: self.admission.was_ledger_overloaded(now_ms)
                 || context.venues.is_overloaded(now_ms),
             is_halted: self.admission.is_stalled(now_ms),
+            is_ledger_delayed: self.block_rate.is_ledger_delayed(now_ms),
         }
     }
 

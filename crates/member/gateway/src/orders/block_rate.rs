@@ -1,5 +1,6 @@
 //! Measures how much slower than normal the settlement committee certifies its blocks.
 
+use vireo_market::timing::AWARD_TIMEOUT_MS;
 use vireo_protocol::Header;
 
 use crate::clock::MAX_DRIFT_MS;
@@ -15,6 +16,8 @@ pub(super) struct BlockRate {
     /// The monotonic time of that header's arrival, and its age then.
     arrival_ms: u64,
     arrival_age_ms: u64,
+    /// When a header last arrived [`AWARD_TIMEOUT_MS`] or more after the one before.
+    late_arrival_ms: Option<u64>,
     /// By how much each recent interval between two blocks exceeded its step of ledger time.
     excess_intervals_ms: [u64; BLOCK_INTERVAL_COUNT],
 }
@@ -30,8 +33,17 @@ impl BlockRate {
         self.excess_intervals_ms.rotate_right(1);
         self.excess_intervals_ms[0] =
             if previous.height == 0 { 0 } else { excess_ms / (header.height - previous.height) };
+        if previous.height > 0 && now_ms >= self.arrival_ms + AWARD_TIMEOUT_MS {
+            self.late_arrival_ms = Some(now_ms);
+        }
         (self.latest_header, self.arrival_ms) = (*header, now_ms);
         self.arrival_age_ms = wall_time_ms.saturating_sub(header.wall_time_ms);
+    }
+
+    /// Returns whether a dealer's award can be overdue only because its split or its change waits for a block.
+    pub fn is_ledger_delayed(&self, now_ms: u64) -> bool {
+        now_ms >= self.arrival_ms + AWARD_TIMEOUT_MS
+            || self.late_arrival_ms.is_some_and(|arrival_ms| now_ms < arrival_ms + AWARD_TIMEOUT_MS)
     }
 
     /// Returns the time from a block's timestamp to its certificate, as far as slow blocks explain it. A halt has no effect.
@@ -57,6 +69,21 @@ impl BlockRate {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn assume_a_delayed_ledger_until_a_dealer_has_had_an_award_timeout_with_blocks() {
+        let mut rate = BlockRate::default();
+        let mut record_block = |height, now_ms| {
+            let was_delayed = rate.is_ledger_delayed(now_ms);
+            rate.record_header(now_ms, 0, &Header { height, ..Header::default() });
+            was_delayed
+        };
+
+        let delays = [(1, 500), (2, 1_000), (3, 2_500), (4, 3_000), (5, 3_500)]
+            .map(|(height, now_ms)| record_block(height, now_ms));
+
+        assert_eq!(delays, [false, false, true, true, false]);
+    }
 
     #[test]
     fn count_the_age_of_a_header_only_as_far_as_slow_blocks_explain_it() {

@@ -31,6 +31,8 @@ pub(super) struct Conditions {
     /// responded in time has none, so this excuses no unfunded award.
     pub was_overloaded: bool,
     pub is_halted: bool,
+    /// See `BlockRate::is_ledger_delayed`.
+    pub is_ledger_delayed: bool,
 }
 
 impl Conditions {

@@ -4,7 +4,7 @@ use vireo_market::{
     messages::OverdueReport,
     timing::{REPORT_DELAY_MS, SETTLEMENT_RESERVE_MS, WAIT_REVIEW_INTERVAL_MS},
 };
-use vireo_protocol::limits::DECISION_QUORUM;
+use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
 
 use super::{
     attempt::Attempt,
@@ -110,7 +110,10 @@ impl Progress {
                 is_last_attempt: plan.is_last,
                 is_overloaded: if is_awarded { conditions.is_overloaded } else { conditions.was_overloaded },
                 is_awarded,
-                is_halted: conditions.is_halted,
+                // A correct member has seen the award, whose notes may be waiting for the ledger.
+                is_halted: conditions.is_halted
+                    || (conditions.is_ledger_delayed
+                        && reports.unfunded_awards.find_dealers(DECISION_WEAK_QUORUM) & mask != 0),
             };
             if matched.is_none() {
                 health.charge_wait(now_ms, *dealer, &wait);
