@@ -15,10 +15,11 @@ About 1% of the first 2,600 seeds failed. A change to any message changes a seed
 | 143, 230, 270 | Eight late matches made a gateway assume an overload for 30 s. A dealer that ignored its awards was then neither waived nor left out, and the order expired. | An overload of the ledger ends 5 s after orders last needed credits. |
 | 227 | A dealer deducted its own certified attempt from the holding, and declined the next attempt at that order. | That reservation covers the quote. |
 | 936, 1097, 1236, 1275 | The dealer's gateway read the ledger later than the client's, so a quote with a short stated lifetime was not firm, and lost without a trace. | The lifetime starts no earlier than the request's signing time. The wall time bound of rules 3 still enforces it. |
-| 1875, 2225 | A lying member awarded every quote. The true award counted as that member's, waited behind its losers, and was reported as ignored. | A waiting award belongs to its latest awarder. |
+| 1875, 2225 | A lying member awarded every quote. The true award counted as that member's, waited behind its losers, and was reported as ignored. | An award of three members preempts any uncertified hold. Assigning it to its latest awarder failed, since a liar can award last. |
 | 2209 | A lying member reported a restarting dealer at once, which was waived before it quoted in time. | No waiver precedes the quote timeout. |
+| 1489, 2346, 2877, 3458 | The best dealer's notes waited about 2 s for a ledger whose leaders failed, and a short-lived order waived it. | No awarded dealer is waived while blocks are over 1 s apart. |
 
-## A limit
+## Limits
 
 A dealer whose winning quote expires twice on its way to the ledger is left out of that order, although lying provers or a halt may be the cause (4 of 1,000 seeds). A client
 cannot tell it from a dealer that states a short lifetime on purpose. The simulated dealers therefore state a lifetime only in their first quote for an order.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use vireo_crypto::PublicKey;
 use vireo_market::{Quote, Request, Response, messages::Award};
+use vireo_protocol::limits::DECISION_WEAK_QUORUM;
 use vireo_wallet::GroupId;
 
 use super::{
@@ -77,7 +78,9 @@ impl Dealers {
                     self.send_funding(key, sender);
                 }
             }
-            (QuoteAction::None, Some(id)) if is_new_member => self.reservations.record_awarder(id, sender),
+            (QuoteAction::None, Some(id)) if open.awarders.len() >= DECISION_WEAK_QUORUM => {
+                self.reservations.confirm_award(id)
+            }
             (QuoteAction::SendFunding, _) => self.send_funding(key, sender),
             _ => {}
         }

@@ -64,6 +64,8 @@ struct Reservation {
     pair: Pair,
     /// The latest decision node to award one of the quotes.
     member: PublicKey,
+    /// Whether three members have awarded it. While it waits, it then preempts the holds of `member` too.
+    is_confirmed: bool,
     legs: Vec<(AssetId, u64)>,
     /// The order digests of the attempts that it serves.
     attempts: SmallVec<[Digest; 1]>,
@@ -240,7 +242,10 @@ impl Reservations {
         let AwardTerms { order_digest, pair, member, legs } = award;
         self.next_id += 1;
         let attempts = [order_digest].into();
-        self.reservations.insert(self.next_id, Reservation { pair, member, legs, attempts, inputs, hold });
+        self.reservations.insert(
+            self.next_id,
+            Reservation { pair, member, is_confirmed: false, legs, attempts, inputs, hold },
+        );
         self.next_id
     }
 
@@ -269,12 +274,9 @@ impl Reservations {
         }
     }
 
-    /// Handles another member's award of a quote that waits for notes, which may then preempt the first member's holds.
-    pub fn record_awarder(&mut self, id: ReservationId, member: PublicKey) {
-        let is_waiting = |reservation: &&mut Reservation| matches!(reservation.hold, Hold::Waiting { .. });
-        if let Some(reservation) = self.reservations.get_mut(&id).filter(is_waiting) {
-            reservation.member = member;
-        }
+    /// Records that a correct member is among those that have awarded the quote.
+    pub fn confirm_award(&mut self, id: ReservationId) {
+        self.reservations.entry(id).and_modify(|reservation| reservation.is_confirmed = true);
     }
 
     /// Handles a further award of a funded quote. Returns whether its notes are held, so that it may be sent again.
@@ -358,7 +360,7 @@ impl Reservations {
             let has_waiting_rival = || {
                 let mut members =
                     reservation.list_holdings().filter_map(|holding| waiting_members.get(&holding));
-                members.any(|members| members.iter().any(|member| *member != source.0))
+                members.any(|members| members.iter().any(|member| *member != Some(source.0)))
             };
             let is_blocking =
                 |holding| waiting_members.contains_key(&holding) || exhausted_holdings.contains(&holding);
@@ -387,14 +389,18 @@ impl Reservations {
         self.requeue_awards(accounts, &preempted_sources);
     }
 
-    /// Returns the members whose awards have waited for each holding for longer than a split takes.
-    fn check_waiting_awards(&mut self, now_ms: u64) -> BTreeMap<Holding, BTreeSet<PublicKey>> {
+    /// Returns the members whose awards have waited for each holding for longer than a split takes, with `None` for a
+    /// confirmed award.
+    fn check_waiting_awards(&mut self, now_ms: u64) -> BTreeMap<Holding, BTreeSet<Option<PublicKey>>> {
         let (mut waiting_members, mut starved_holdings) =
             (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         for reservation in self.reservations.values_mut() {
             let Hold::Waiting { since_ms, yield_ms } = reservation.hold else { continue };
             for holding in reservation.list_holdings().filter(|_| now_ms >= since_ms + TIMELY_FUNDING_MS) {
-                waiting_members.entry(holding).or_default().insert(reservation.member);
+                waiting_members
+                    .entry(holding)
+                    .or_default()
+                    .insert((!reservation.is_confirmed).then_some(reservation.member));
             }
             if now_ms >= yield_ms {
                 starved_holdings.extend(reservation.list_holdings());
@@ -410,8 +416,9 @@ impl Reservations {
     /// Each of them would otherwise take the preempted notes in turn.
     fn requeue_awards(&mut self, accounts: &mut Accounts, sources: &BTreeSet<(PublicKey, Pair)>) {
         let mut insufficient_ids = Vec::new();
-        for (&id, Reservation { pair, member, legs, hold, .. }) in &self.reservations {
+        for (&id, Reservation { pair, member, is_confirmed, legs, hold, .. }) in &self.reservations {
             if matches!(hold, Hold::Waiting { .. })
+                && !is_confirmed
                 && sources.contains(&(*member, *pair))
                 && accounts.update_allocator(pair.0).request(Holder::Quote(id), &list_needs(legs)).is_err()
             {
