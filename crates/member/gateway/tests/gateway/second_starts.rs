@@ -32,7 +32,6 @@ fn keep_the_best_quote_for_a_short_lived_order_after_two_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(\"dealer-0\")")]
 fn keep_the_best_quote_for_a_short_lived_order_after_a_disk_loss_and_a_restart() {
     check_best_quote_after_second_start(true);
 }
