@@ -68,15 +68,15 @@ impl Dealers {
                 self.quotes[&key].reservation = Some(id);
                 self.apply_funding_actions(context);
             }
-            (QuoteAction::RenewFunding, Some(id)) => {
+            (QuoteAction::RenewFunding, Some(id))
                 if self.reservations.renew_hold(
                     &mut context.accounts,
                     context.now_ms,
                     id,
                     (sender, is_new_member),
-                ) {
-                    self.send_funding(key, sender);
-                }
+                ) =>
+            {
+                self.send_funding(key, sender)
             }
             (QuoteAction::None, Some(id)) if open.awarders.len() >= DECISION_WEAK_QUORUM => {
                 self.reservations.confirm_award(id)
