@@ -446,6 +446,21 @@ fn keep_the_best_quote_while_two_members_lock_its_notes() {
 }
 
 #[test]
+#[should_panic(expected = "the award waits for the restored hold")]
+fn preempt_the_hold_of_a_lying_member_after_a_restart() {
+    let (mut fixture, mut client, _) = create_fixture();
+    client.lock_notes(&mut fixture, HOLDING, get_decision_node(0, 5));
+    fixture.simulation.restart_node(get_gateway(DEALER));
+    fixture.run_for(500);
+    assert_eq!(get_reserved_amount(&mut fixture), HOLDING);
+
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_for(3_000);
+
+    assert_eq!(fixture.count_trades(), 1, "the award waits for the restored hold");
+}
+
+#[test]
 fn release_no_notes_for_a_delay_of_the_dealers_own_gateway() {
     for is_paused in [true, false] {
         let (mut fixture, mut client, messages) = create_fixture();
