@@ -58,7 +58,10 @@ impl FailedMatch {
         match self {
             Self::Equivocation => true,
             Self::IgnoredAward => !conditions.is_overloaded && !conditions.is_halted,
-            Self::InputSpent => !conditions.was_overloaded && !conditions.is_halted,
+            // A gateway that has lost its log reuses notes whose trades a delayed ledger has yet to execute.
+            Self::InputSpent => {
+                !conditions.was_overloaded && !conditions.is_halted && !conditions.is_ledger_delayed
+            }
             Self::QuoteExpired => false,
         }
     }
