@@ -128,3 +128,9 @@ fn keep_the_best_quote_although_two_members_fill_its_queue_with_losing_quotes() 
 fn waive_no_awarded_dealer_while_the_ledger_is_delayed() {
     [2_346, 2_877, 3_458].into_iter().for_each(|seed| check_report(&run_seed(seed)));
 }
+
+/// The best dealer's gateway is wiped in a halt, and twice funds with notes that its earlier trades then spend.
+#[test]
+fn keep_the_best_dealer_whose_notes_collide_twice_after_a_lost_disk_and_a_halt() {
+    check_report(&run_seed(4_968));
+}

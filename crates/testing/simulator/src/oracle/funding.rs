@@ -13,10 +13,18 @@ use crate::{
     workload::PlannedOrder,
 };
 
+#[derive(Clone)]
+struct SentFunding {
+    order_id: String,
+    sent_ms: u64,
+    expiry_ms: u64,
+    note_ids: Vec<Nullifier>,
+}
+
 #[derive(Default)]
 pub struct Fundings {
-    /// By note, the order id of the latest funding that names it, the time at which that was first sent, and its expiry.
-    latest_uses: BTreeMap<Nullifier, (String, u64, u64)>,
+    /// By note, the first funding of the latest order that names it.
+    latest_uses: BTreeMap<Nullifier, SentFunding>,
     /// The orders of which the ledger has accepted or refused a trade.
     pub decided_orders: BTreeSet<String>,
     /// The order id and the winner of each certified or accepted trade.
@@ -51,20 +59,23 @@ impl Oracle {
         if dealer == LYING_DEALER || self.has_lost_disk(dealer) {
             return Ok(());
         }
-        let ledger_time_ms = self.get_header().ledger_time_ms;
-        for note in list_input_nullifiers(body.dealer, &body.inputs) {
-            let latest_use =
-                self.fundings.latest_uses.entry(note).or_insert((order_id.clone(), now_ms, body.expiry_ms));
-            let (other_id, sent_ms, expiry_ms) = latest_use.clone();
-            if other_id != order_id {
-                *latest_use = (order_id.clone(), now_ms, body.expiry_ms);
-                let is_released = now_ms - sent_ms >= PREEMPTION_DELAY_MS / 2
-                    || expiry_ms <= ledger_time_ms
-                    || self.fundings.decided_orders.contains(&other_id);
+        let (ledger_time_ms, note_ids) =
+            (self.get_header().ledger_time_ms, list_input_nullifiers(body.dealer, &body.inputs).collect());
+        let funding = SentFunding { order_id, sent_ms: now_ms, expiry_ms: body.expiry_ms, note_ids };
+        for &note_id in &funding.note_ids {
+            let latest_use = self.fundings.latest_uses.entry(note_id).or_insert_with(|| funding.clone());
+            if latest_use.order_id != funding.order_id {
+                let earlier = std::mem::replace(latest_use, funding.clone());
+                let is_released = now_ms - earlier.sent_ms >= PREEMPTION_DELAY_MS / 2
+                    || earlier.expiry_ms <= ledger_time_ms
+                    || !self.notes.are_unspent(&earlier.note_ids)
+                    || self.fundings.decided_orders.contains(&earlier.order_id);
                 require!(
                     P12,
                     is_released,
-                    "{dealer} funds {order_id} with a note of {other_id}, funded at {sent_ms}"
+                    "{dealer} funds {} with a note of {}",
+                    funding.order_id,
+                    earlier.order_id
                 );
             }
         }

@@ -108,6 +108,10 @@ impl Notes {
         holdings
     }
 
+    pub fn are_unspent(&self, ids: &[Nullifier]) -> bool {
+        ids.iter().all(|id| self.unspent.contains_key(id))
+    }
+
     pub fn check_unspent(&self, height: u64, ledger_notes: &BTreeSet<Nullifier>) -> CheckResult {
         require!(
             P2,
