@@ -21,7 +21,7 @@ use vireo_tables::{Keyword, RowCountOption, TableOptions, TableSummary};
 use super::{
     file_totals::format_totals,
     order_file::{create_order, open_order_table, read_orders},
-    order_tables::{create_order_table, create_status_table, describe_state, find_unlisted_instrument},
+    order_tables::{create_order_table, create_status_table, describe_status, find_unlisted_instrument},
     respelled_orders::check_respelled_ids,
     retry_call,
     terms::{find_order_instrument, parse_id, select_dealers},
@@ -440,7 +440,7 @@ impl OrderTracker {
                 if status.is_final() {
                     open_indexes.remove(&status.order_id);
                 } else if is_single_order && has_changed {
-                    let (name, detail) = describe_state(&status.state);
+                    let (name, detail) = describe_status(&status);
                     vireo_commands::print_diagnostic!("{name}: {detail}");
                 }
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use vireo_crypto::{Digest, PublicKey, Secret};
+use vireo_crypto::{PublicKey, Secret};
 use vireo_market::{MAX_MEMBERS_PER_GATEWAY, Market, MemberId};
 use vireo_protocol::Nullifier;
 use vireo_prover::{AccountKeys, Funding};
@@ -22,6 +22,8 @@ use crate::{
 };
 
 pub(crate) type AccountIndex = usize;
+/// Names the notes that a dealer holds for the awards of one order.
+pub(crate) type ReservationId = u64;
 
 /// The index of the gateway's own account, whose key is the node key.
 pub(crate) const BOND_ACCOUNT: AccountIndex = 0;
@@ -33,8 +35,7 @@ const MAX_CALL_ID_DISTANCE: u64 = 1 << 28;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Holder {
     Order(Nullifier),
-    /// By order digest.
-    Quote(Digest),
+    Quote(ReservationId),
     Payment(Nullifier),
 }
 
@@ -104,8 +105,8 @@ pub(crate) struct Accounts {
     indexes_by_key: HashMap<PublicKey, AccountIndex>,
     indexes_by_member: HashMap<MemberId, AccountIndex>,
     api_keys: HashSet<PublicKey>,
-    /// The accounts whose allocators have work, each with the time at which it is due.
-    due_allocators: BTreeSet<(u64, AccountIndex)>,
+    /// The accounts whose allocators may have work.
+    due_allocators: BTreeSet<AccountIndex>,
     /// The stored controls of accounts that the members file or the market does not list yet.
     pub unhosted_controls: BTreeMap<PublicKey, Controls>,
 }
@@ -219,7 +220,7 @@ impl Accounts {
 
     /// Returns the funds of an account for a change, which the next [`Accounts::poll_allocator`] follows up.
     pub fn update_funds(&mut self, index: AccountIndex) -> &mut Funds<Holder> {
-        self.due_allocators.insert((0, index));
+        self.due_allocators.insert(index);
         &mut self.accounts[index].funds
     }
 
@@ -228,17 +229,14 @@ impl Accounts {
     }
 
     /// Advances one allocator that is due, if there is one.
-    pub fn poll_allocator(&mut self, now_ms: u64) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
-        let &(_, index) = self.due_allocators.first().filter(|(due_ms, _)| *due_ms <= now_ms)?;
-        self.due_allocators.pop_first();
-        let allocator = &mut self.accounts[index].funds.allocator;
-        let allocations = allocator.advance(now_ms);
-        self.due_allocators.extend(allocator.get_next_deadline_ms().map(|due_ms| (due_ms, index)));
-        Some((index, allocations))
+    pub fn poll_allocator(&mut self) -> Option<(AccountIndex, Vec<Allocation<Holder>>)> {
+        let index = self.due_allocators.pop_first()?;
+        Some((index, self.accounts[index].funds.allocator.advance()))
     }
 
+    /// Returns 0 if an allocator is due.
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        self.due_allocators.first().map(|(due_ms, _)| *due_ms)
+        self.due_allocators.first().map(|_| 0)
     }
 }
 

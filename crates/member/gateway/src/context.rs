@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
-use vireo_market::Market;
-use vireo_protocol::{Configuration, Nullifier, Payment, Receipt, Submission};
+use vireo_market::{Market, Order, timing::ATTEMPT_MARGIN_MS};
+use vireo_protocol::{Configuration, DateBound, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
 use vireo_runtime::{Effects, FileError, Priority};
 
@@ -14,24 +14,21 @@ use crate::{
     api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
     clock::WallClock,
-    dealers::{AnswerLog, SignedQuote, VerifiedQuoteRequests},
     event_buffer::EventBuffer,
     failures::FailureLog,
     finished::FinishedIndex,
     ledger_clients::LedgerClients,
-    orders::{AttemptId, RevocationId, SignedAttempt},
+    log::{CheckpointProgress, LogWriter},
     payments::PaymentIndex,
+    quote_records::{DealerCompletion, QuoteKey},
     replicas::Replicas,
     replies::Replies,
-    storage::{CheckpointProgress, LogWriter},
     venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
 };
 
 /// A message to an API client is cut after the item that takes it past this size.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 2 << 20;
-/// How long after the quote timeout the ledger honours an attempt at an order.
-pub(crate) const ORDER_EXPIRY_MARGIN_MS: u64 = 6_000;
 
 /// One call of one API client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,26 +40,31 @@ pub(crate) struct Caller {
 /// The reply to a call, or `None` if the component replies later.
 pub(crate) type CallResult = Result<Option<Reply>, ApiError>;
 
+/// An order's nullifier, and the number of one of its attempts.
+pub(crate) type AttemptId = (Nullifier, u16);
+
+pub(crate) struct SignedAttempt {
+    pub id: AttemptId,
+    pub order: Order,
+    pub digest: Digest,
+}
+
 /// Something that must wait until the changes logged before it are synced.
 pub(crate) enum SyncAction {
     Reply(Caller, Reply),
     ReportFailure(AccountIndex, FailedOrder),
     ConfirmOrder(Nullifier),
     ConfirmAttempt(AttemptId),
-    /// The order digest and the dealer of a request that was declined or has missed its auction.
-    ConfirmClosure(Digest, AccountIndex),
-    EmitEvent(AccountIndex, EventKind),
+    /// The latest response or funding of each of these requests.
+    ConfirmQuotes(Vec<QuoteKey>),
     SendControls,
-    /// The log reflects the page of failures with this version.
-    ConfirmPage(u64),
 }
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
     Checkpoint(CheckpointProgress),
     Signed(Vec<SignedAttempt>),
-    VerifiedQuoteRequests(VerifiedQuoteRequests),
-    SignedQuotes(Vec<SignedQuote>),
+    Dealer(DealerCompletion),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
     Proved {
         nullifier: Nullifier,
@@ -74,7 +76,7 @@ pub(crate) enum Completed {
         account: AccountIndex,
         result: Result<VenuesFile, FileError>,
     },
-    RevocationProved(RevocationId, Result<Payment, PaymentError>),
+    RevocationProved(Nullifier, Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
     Verified(Vec<(Nullifier, crate::watcher::Notice)>),
     ArchiveSearched(Vec<(Nullifier, crate::watcher::Notice)>),
@@ -105,7 +107,6 @@ pub(crate) struct Context {
     pub finished: FinishedIndex,
     pub payments: PaymentIndex,
     pub failures: FailureLog,
-    pub answers: AnswerLog,
     pub replicas: Replicas,
     pub log: LogWriter,
     pub events: EventBuffer,
@@ -124,7 +125,11 @@ impl Context {
     }
 
     pub fn get_attempt_lifetime_ms(&self) -> u64 {
-        self.market.quote_timeout_ms + ORDER_EXPIRY_MARGIN_MS
+        self.market.quote_timeout_ms + ATTEMPT_MARGIN_MS
+    }
+
+    pub fn is_date_bound_exceeded(&self, bound: Option<DateBound>) -> bool {
+        bound.zip(self.ledger.get_header()).is_some_and(|(bound, header)| bound.is_exceeded(header))
     }
 
     pub fn is_suspended(&self, account: AccountIndex) -> bool {

@@ -1,4 +1,4 @@
-//! Excludes a counterparty whose matches the ledger keeps refusing.
+//! Excludes a counterparty whose matches keep failing.
 //!
 //! Only refusals that no other member can cause are counted. A fault can still cause them, by delaying a split or a
 //! revocation, but those come in bursts or are few among a member's trades. So a burst counts as one refusal, and trades
@@ -7,9 +7,8 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
+use vireo_market::timing::BURST_MS;
 
-/// The refusals within this time of the first one are one burst.
-pub(crate) const BURST_MS: u64 = 2_000;
 /// What a burst adds to an account's debt. Each trade subtracts one.
 const BURST_DEBT: u32 = 4;
 /// A burst that starts at this debt excludes the account.
@@ -47,10 +46,6 @@ impl<K: Eq + Hash> RefusalHistory<K> {
         self.0.get(key).is_some_and(|history| now_ms < history.exclusion_end_ms)
     }
 
-    pub fn has_traded(&self, key: &K) -> bool {
-        self.0.get(key).is_some_and(|history| history.has_traded)
-    }
-
     pub fn record_trade(&mut self, key: K) {
         let history = self.0.entry(key).or_default();
         if !history.has_traded && history.debt <= MAX_DEBT {
@@ -62,21 +57,32 @@ impl<K: Eq + Hash> RefusalHistory<K> {
 
     /// Returns the duration of the exclusion that this refusal starts, if it starts one.
     pub fn record_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_debt(now_ms, key, BURST_DEBT)
+        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
     }
 
-    /// Like [`Self::record_refusal`], and also counts the refusal that this one repeats.
+    /// Like [`Self::record_refusal`], and also counts the refusal of the same order that this one repeats.
     pub fn record_repeated_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_debt(now_ms, key, 2 * BURST_DEBT)
+        self.add_debt(now_ms, key, 2 * BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
     }
 
-    fn add_debt(&mut self, now_ms: u64, key: K, debt: u32) -> Option<u64> {
+    /// Like [`Self::record_refusal`], but with the whole tolerance before the first trade too, since correct dealers sell out.
+    pub fn record_shortfall(&mut self, now_ms: u64, key: K) -> Option<u64> {
+        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT)
+    }
+
+    pub fn has_debt(&self, now_ms: u64, key: &K) -> bool {
+        self.0
+            .get(key)
+            .is_some_and(|history| history.debt > 0 && now_ms < history.burst_end_ms + DEBT_LIFETIME_MS)
+    }
+
+    fn add_debt(&mut self, now_ms: u64, key: K, debt: u32, max_debt_without_trade: u32) -> Option<u64> {
         let (history, mut exclusion_ms) = (self.0.entry(key).or_default(), None);
         if now_ms >= history.burst_end_ms + DEBT_LIFETIME_MS {
             history.debt = 0;
         }
         if now_ms >= history.burst_end_ms {
-            let max_debt = if history.has_traded { MAX_DEBT } else { MAX_DEBT_WITHOUT_TRADE };
+            let max_debt = if history.has_traded { MAX_DEBT } else { max_debt_without_trade };
             exclusion_ms = (history.debt.checked_sub(max_debt))
                 .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
             history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));

@@ -1,162 +1,47 @@
-//! The gateway's log: a checkpoint of its whole state, followed by the changes that the ledger does not record.
+//! Takes the checkpoints of a gateway's log, and recovers its state from that log.
 //!
 //! Recovery loads the last complete checkpoint, applies the later changes, and reads each account's later events
 //! from the ledger. An empty log is the state before any event, so the same path restores a gateway from its seeds.
-//!
-//! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
-//! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
 mod controls;
 mod version3;
-mod writer;
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::PublicKey;
-use vireo_protocol::{NetworkId, Nullifier, wire::encode};
+use borsh::BorshDeserialize;
+use vireo_protocol::{NetworkId, wire::encode};
 use vireo_runtime::{EntryGeneration, Log, check_segments};
 use vireo_wallet::{Funds, Wallet};
 
 pub use self::controls::read_stored_controls;
-pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
-    api::{Controls, Failure, NewOrder},
     context::Context,
-    dealers::{AnswerLog, AnswerRecord},
+    dealers::Dealers,
     distributions::Entitlements,
-    failures::{FailureLog, TagAliases, create_failed_order},
-    finished::{Finished, FinishedEntries, FinishedIndex, OldTrades, Outcome},
-    orders::{AttemptInputs, Lifetime, Orders},
-    payments::PaymentIndex,
-    replicas::{FinalFailure, ReplicaProgress},
-    trades::PendingTrades,
-    watcher::{Claim, NoticeLookup, UnsyncedTrade, Watcher},
+    failures::create_failed_order,
+    finished::{FinishedIndex, Outcome},
+    log::{
+        Checkpoint, CheckpointFunds, CheckpointHistory, EntryHeader, EntryKind, LOG_VERSION, LogRecord,
+        StoredAccount,
+    },
+    orders::Orders,
+    quote_records::{LegacyAnswerLog, QuoteRecord},
+    watcher::Watcher,
 };
 
 /// Within the data directory.
 const LOG_DIRECTORY: &str = "log";
-const LOG_VERSION: u32 = 6;
-/// A checkpoint of this version ends before [`CheckpointHistory::answers`].
+/// A checkpoint of this version ends before [`CheckpointHistory::quotes`].
+const VERSION_5: u32 = 5;
+/// A checkpoint of this version ends before [`CheckpointHistory::legacy_answers`].
 const VERSION_4: u32 = 4;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct StoredOrder {
-    pub client: PublicKey,
-    pub order: NewOrder,
-    pub attempt_count: u16,
-    pub lifetime: Lifetime,
-    /// Why the order gets no further attempt.
-    pub failure: Option<Failure>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum LogRecord {
-    OrderAccepted(StoredOrder),
-    AttemptSigned {
-        nullifier: Nullifier,
-        lease_end_ms: u64,
-    },
-    Finished(Nullifier, Finished),
-    /// A certified decision backs these claims. It is synced, since their venue may be down after a power loss.
-    ClaimsBacked(Vec<Nullifier>),
-    ControlsSet(PublicKey, Controls),
-    /// The earlier entries come from a backup: see [`abandon_open_orders`].
-    Restored,
-    /// The order gets no further attempt.
-    OrderFailed(Nullifier, Failure),
-    LeaseRenewed {
-        nullifier: Nullifier,
-        lease_end_ms: u64,
-    },
-    InputsGranted(AttemptInputs),
-    /// The order was accepted without a deadline on ledger time.
-    DeadlineSet {
-        nullifier: Nullifier,
-        deadline_ms: u64,
-    },
-    Answer(AnswerRecord),
-    FailureReplicated(FinalFailure),
-    /// It is repeated in each generation, since no checkpoint holds it.
-    Replicated(ReplicaProgress),
-    /// The account's kill switch was on until this Unix time. It too is repeated in each generation.
-    KillSwitchEnded(PublicKey, u64),
-    /// The auction archive may lack the notices of these trades, which precede this generation's checkpoint.
-    NoticesUnsynced(Vec<UnsyncedTrade>),
-    /// It is repeated in each generation, if there are any.
-    TagsAliased(Arc<TagAliases>),
-    /// These failed orders of dealers have live attempts, and have released their notes without a revocation. It is
-    /// repeated in each generation, if there are any.
-    InputsReleased(Vec<Nullifier>),
-    /// A restart must revoke the order's attempts, despite an earlier [`Self::InputsReleased`].
-    FailedOrderCancelled(Nullifier),
-    /// The settlement nodes' clocks have stepped, and the wall deadlines of the open orders with them.
-    ClockStepped {
-        delta_ms: i64,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum EntryKind {
-    /// A list of [`LogRecord`].
-    Changes,
-    /// The parts of one generation concatenate to a [`Checkpoint`], which precedes all changes of that generation.
-    CheckpointPart,
-    LastCheckpointPart,
-}
-
-/// Precedes the body of each log entry.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct EntryHeader {
-    version: u32,
-    network_id: NetworkId,
-    /// The number of checkpoints started so far, which is also the retention key of each entry but a generation's last.
-    generation: u64,
-    kind: EntryKind,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StoredAccount {
-    key: PublicKey,
-    wallet: Arc<Wallet>,
-    pending_trades: Arc<PendingTrades>,
-    controls: Controls,
-    entitlements: Entitlements,
-}
-
-/// It shares its large parts with the core, which copies one if it changes it before the checkpoint is dropped.
-#[derive(BorshDeserialize)]
-struct Checkpoint {
-    funds: CheckpointFunds,
-    history: CheckpointHistory,
-}
-
-/// The part of a checkpoint for whose encoding ledger updates wait, because one of them would copy it.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct CheckpointFunds {
-    accounts: Vec<StoredAccount>,
-    payments: PaymentIndex,
-}
-
-/// The part of a checkpoint that grows with the number of orders. Nothing waits for its encoding.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct CheckpointHistory {
-    finished: FinishedEntries,
-    old_trades: OldTrades,
-    failures: FailureLog,
-    orders: Vec<StoredOrder>,
-    claims: Vec<(Nullifier, Claim)>,
-    own_claims: Vec<(Nullifier, NoticeLookup)>,
-    attempt_inputs: Vec<AttemptInputs>,
-    answers: AnswerLog,
-}
-
 /// Appends the collected changes and the next part of a checkpoint, each if it is due.
-pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watcher) {
+pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) {
     context.log.advance(context.now_ms, &mut context.effects);
     if context.log.is_checkpoint_due() {
-        let checkpoint = create_checkpoint(context, orders, watcher);
+        let checkpoint = create_checkpoint(context, orders, dealers, watcher);
         context.log.start_checkpoint(checkpoint, &mut context.effects);
         let trades = watcher.missing_notices.list_unsynced_trades();
         if !trades.is_empty() {
@@ -165,14 +50,10 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, watcher: &Watche
         if !context.failures.tag_aliases.is_empty() {
             context.log.append_urgent_change(LogRecord::TagsAliased(context.failures.tag_aliases.clone()));
         }
-        let exempt_orders = orders.list_exempt_orders();
-        if !exempt_orders.is_empty() {
-            context.log.append_urgent_change(LogRecord::InputsReleased(exempt_orders));
-        }
     }
 }
 
-fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> Checkpoint {
+fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) -> Checkpoint {
     let accounts = context.accounts.iter().map(|account| StoredAccount {
         key: account.keys.get_account(),
         wallet: account.get_funds().share_wallet(),
@@ -200,7 +81,8 @@ fn create_checkpoint(context: &Context, orders: &Orders, watcher: &Watcher) -> C
             claims: watcher.list_claims(),
             own_claims: watcher.own_claims.list_lookups(),
             attempt_inputs: orders.list_attempt_inputs(),
-            answers: context.answers.clone(),
+            legacy_answers: LegacyAnswerLog::default(),
+            quotes: dealers.list_records(),
         },
     }
 }
@@ -278,12 +160,13 @@ pub(crate) fn recover_state(
     entries: &[Vec<u8>],
     context: &mut Context,
     orders: &mut Orders,
+    dealers: &mut Dealers,
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
     let StoredLog { checkpoint, checkpoint_version, change_lists, generation } =
         read_log(entries, *context.configuration.get_network_id())?;
     if let Some(version) = checkpoint_version {
-        restore_checkpoint(decode_checkpoint(version, &checkpoint)?, context, orders, watcher);
+        restore_checkpoint(decode_checkpoint(version, &checkpoint)?, context, orders, dealers, watcher);
     }
     context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
     let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);
@@ -319,10 +202,10 @@ pub(crate) fn recover_state(
                 orders.restore_deadline(nullifier, deadline_ms)
             }
             LogRecord::ClockStepped { delta_ms } => orders.shift_wall_deadlines(delta_ms),
-            LogRecord::Answer(record) => context.answers.apply_record(record),
+            LogRecord::LegacyAnswer(_) => {}
+            LogRecord::Quote(record) => dealers.restore_record(context, record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
-            LogRecord::InputsReleased(nullifiers) => orders.restore_exemptions(nullifiers),
-            LogRecord::FailedOrderCancelled(nullifier) => orders.remove_exemption(&nullifier),
+            LogRecord::InputsReleased(_) | LogRecord::FailedOrderCancelled(_) => {}
             LogRecord::FailureReplicated(failure) => {
                 orders.apply_final_failure(context, failure);
                 context.failures.confirm_failure();
@@ -355,10 +238,12 @@ fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
     if version == version3::VERSION {
         return Ok(decode_body::<version3::Checkpoint>(body)?.into());
     }
-    if version == VERSION_4 {
-        return decode_body(&[body, &encode(&AnswerLog::default())].concat());
+    let no_quotes = Vec::<QuoteRecord>::new();
+    match version {
+        VERSION_4 => decode_body(&[body, &encode(&(LegacyAnswerLog::default(), no_quotes))].concat()),
+        VERSION_5 => decode_body(&[body, &encode(&no_quotes)].concat()),
+        _ => decode_body(body),
     }
-    decode_body(body)
 }
 
 /// Omits the decoder's own message, which can quote the entry.
@@ -370,6 +255,7 @@ fn restore_checkpoint(
     Checkpoint { funds, history }: Checkpoint,
     context: &mut Context,
     orders: &mut Orders,
+    dealers: &mut Dealers,
     watcher: &mut Watcher,
 ) {
     for StoredAccount { key, wallet, pending_trades, controls, entitlements } in funds.accounts {
@@ -382,7 +268,7 @@ fn restore_checkpoint(
     context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
     context.payments = funds.payments;
     context.failures = history.failures;
-    context.answers = history.answers;
+    history.quotes.into_iter().for_each(|record| dealers.restore_record(context, record));
     history.orders.into_iter().for_each(|order| orders.restore_order(context, order));
     history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
     history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
@@ -396,7 +282,10 @@ mod tests {
     use vireo_runtime::{Effects, LogCommand, LogError, LogOptions};
 
     use super::*;
-    use crate::context::{Completed, Completion};
+    use crate::{
+        context::{Completed, Completion},
+        log::LogWriter,
+    };
 
     /// Opens a log with one entry in each segment.
     fn open_log(data_directory: &Path) -> Log {

@@ -29,6 +29,9 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         IncompleteRead,
         ForgedRead,
         HiddenBestQuote,
+        FalseReport,
+        AwardedLoser,
+        LateProposal,
         WithheldCertificate,
         BadProof,
         LeaderOnlySubmission,
@@ -40,6 +43,12 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         LateNote,
         ExpiredQuote,
         OffMarketPrice,
+        LateResponse,
+        RefusedAward,
+        IgnoredAward,
+        Equivocation,
+        InvalidFunding,
+        RacedWaiver,
         FrivolousChallenge,
     ];
     let faults = [Pause, Crash, Wipe, Rollback, Partition, SettlementPartition, LossyNetwork];
@@ -53,6 +62,9 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
         SpentInputRefusals,
         EndedOrders,
         EndedQuotes,
+        UnfundedOrders,
+        Shortfalls,
+        Waivers,
         Cancellations,
         KillSwitches,
         RestoredDisks,
@@ -85,4 +97,40 @@ fn reproduce_a_run_from_its_seed() {
 #[test]
 fn keep_the_best_quote_for_a_short_lived_order_across_a_restart_that_follows_a_disk_loss() {
     check_report(&run_seed(305_835));
+}
+
+/// A dealer ignores its awards, after lying provers or a halt have delayed a burst of trades.
+#[test]
+fn trade_beside_a_dealer_that_ignores_awards_after_a_short_overload_of_the_ledger() {
+    [143, 270].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The client's gateway is wiped after a match that the ledger later refuses, and the dealer can deliver only once.
+#[test]
+fn keep_the_best_quote_of_a_dealer_whose_holding_is_certified_for_an_earlier_attempt() {
+    check_report(&run_seed(227));
+}
+
+/// The best dealer's gateway reads the ledger over 500 ms later than the client's, and its quote has a short lifetime.
+#[test]
+fn keep_the_best_short_lived_quote_of_a_dealer_that_reads_the_ledger_late() {
+    [936, 1_097, 1_236].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// Two members award every quote while the best dealer sells out, and the correct members award one that already waits.
+#[test]
+fn keep_the_best_quote_although_two_members_fill_its_queue_with_losing_quotes() {
+    [1_875, 2_225].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The best dealer's notes wait for a ledger whose leaders fail, while an order with a short lifetime is open.
+#[test]
+fn waive_no_awarded_dealer_while_the_ledger_is_delayed() {
+    [2_346, 2_877, 3_458].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The best dealer's gateway is wiped in a halt, and twice funds with notes that its earlier trades then spend.
+#[test]
+fn keep_the_best_dealer_whose_notes_collide_twice_after_a_lost_disk_and_a_halt() {
+    check_report(&run_seed(4_968));
 }

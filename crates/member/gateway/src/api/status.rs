@@ -154,6 +154,32 @@ pub enum OrderState {
     Traded(TradeStatus),
 }
 
+/// The steps of an open order, in their sequence.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderPhase {
+    /// It waits for the network, which is overloaded or out of reach.
+    Queued,
+    /// It waits for notes that other orders, quotes or payments hold.
+    Reserving,
+    /// An attempt is at a venue.
+    Auctioning,
+    /// A venue has reported a match, which is not on the ledger.
+    Matched,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct OrderStatus {
     pub order_id: String,
@@ -166,6 +192,12 @@ pub struct OrderStatus {
     /// The [`FailedOrder::tag`], in the event of a final failure.
     #[serde(skip)]
     pub failure_tag: Option<u64>,
+    /// Whether the failure is provisional and an attempt can still trade, which the gateway is cancelling.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cancelling: bool,
+    /// How far the order has come since the gateway's start, while its failure is a provisional [`Failure::Expired`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_phase: Option<OrderPhase>,
 }
 
 /// An order whose failure is final.
@@ -190,7 +222,15 @@ impl From<FailedOrder> for OrderStatus {
 impl OrderStatus {
     /// Returns a status without a deadline.
     pub fn new(order_id: String, nullifier: Nullifier, state: OrderState) -> Self {
-        Self { order_id, nullifier, state, deadline_ledger_ms: None, failure_tag: None }
+        Self {
+            order_id,
+            nullifier,
+            state,
+            deadline_ledger_ms: None,
+            failure_tag: None,
+            is_cancelling: false,
+            last_phase: None,
+        }
     }
 
     pub fn is_final(&self) -> bool {
@@ -232,6 +272,10 @@ pub struct QuoteRequest {
     /// Whether the client sees the price first, and may accept it at any time within its lifetime.
     #[serde(default)]
     pub is_price_request: bool,
+    /// The Unix time by which the answer to a price request must reach the gateway. It is `None` for an auction, whose
+    /// quote timeout starts when the program has read this event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -239,9 +283,9 @@ pub struct QuoteRequest {
 pub enum DeclineReason {
     /// The dealer called [`super::Call::Decline`].
     Dealer,
-    /// The dealer's settled holdings do not cover the quote.
+    /// The dealer's settled holdings, less its certified trades, do not cover the quote.
     Insufficient,
-    /// The holdings suffice, but other quotes held them until the auction closed.
+    /// Only in the histories of earlier releases.
     Reserved,
     /// See [`super::Controls`].
     KillSwitch,
@@ -258,19 +302,22 @@ pub enum DeclineReason {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QuoteState {
-    /// The holdings suffice, and the quote is sent as soon as enough notes are free.
+    /// Only in the histories of earlier releases.
     Waiting,
+    /// The prices are signed and logged. The gateway funds the quote if it is awarded.
     Sent,
     /// Final: no quote was signed.
     Declined(DeclineReason),
     /// Final: the ledger has accepted the quote's trade.
     Matched,
-    /// A quorum of each venue has undertaken never to certify the quote. `Expired` follows.
+    /// The gateway has not funded the quote, and takes no further award for it. `Expired` follows.
     Lost,
     /// Final: the ledger can no longer honour the quote.
     Expired,
     /// Final: the quote came after the quote timeout, and cannot trade.
     Late,
+    /// Like `Lost`, for a quote that was awarded when the holdings no longer covered it.
+    Shortfall,
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -2,21 +2,18 @@
 //!
 //! See `journal/bug-stalled-estimate-shortened-quote.md`.
 
-use vireo_market::messages::REQUIRED_QUOTE_MARGIN_MS;
+use vireo_market::timing::{EXPIRY_TOLERANCE_MS, REQUIRED_QUOTE_MARGIN_MS, WALL_TIME_MARGIN_MS};
 use vireo_protocol::DateBound;
 
-use super::requests::EXPIRY_TOLERANCE_MS;
-use crate::{context::Context, orders::WALL_TIME_MARGIN_MS};
+use crate::context::Context;
 
-impl Context {
-    /// Returns the `max_wall_time_ms` of a quote that starts now, and whose dealer has stated `lifetime_ms`, or `u64::MAX`.
-    ///
-    /// Without a stated lifetime, the bound outlasts that of every correct client's attempt.
-    pub fn compute_quote_wall_bound_ms(&self, lifetime_ms: u64) -> Option<u64> {
-        let max_lifetime_ms = self.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS + WALL_TIME_MARGIN_MS;
-        let is_allowed = self.configuration.get_rules().allows_quote_wall_bounds();
-        is_allowed.then(|| self.get_wall_time_ms() + lifetime_ms.min(max_lifetime_ms))
-    }
+/// Returns the `max_wall_time_ms` of a quote that starts now, and whose dealer has stated `lifetime_ms`, or `u64::MAX`.
+///
+/// Without a stated lifetime, the bound outlasts that of every correct client's attempt.
+pub(super) fn compute_quote_wall_bound_ms(context: &Context, lifetime_ms: u64) -> Option<u64> {
+    let max_lifetime_ms = context.get_attempt_lifetime_ms() + EXPIRY_TOLERANCE_MS + WALL_TIME_MARGIN_MS;
+    let is_allowed = context.configuration.get_rules().allows_quote_wall_bounds();
+    is_allowed.then(|| context.get_wall_time_ms() + lifetime_ms.min(max_lifetime_ms))
 }
 
 /// The times at which the latest block became complete.

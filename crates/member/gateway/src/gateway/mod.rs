@@ -10,7 +10,7 @@ use std::{path::Path, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
 use vireo_market::{
-    Market, PriceContent,
+    Market, PriceContent, Waiver,
     messages::{ToMember, ToVenue},
 };
 use vireo_protocol::{
@@ -19,7 +19,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope},
 };
 use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext, RegisterRequest, RegisterResponse};
-use vireo_wallet::{Allocation, Shortfall};
+use vireo_wallet::Allocation;
 
 use self::update_queue::UpdateQueue;
 use crate::{
@@ -33,11 +33,12 @@ use crate::{
     event_buffer::EventBuffer,
     front_end::LedgerClock,
     ledger_clients::LedgerClients,
+    log::LogWriter,
     orders::Orders,
     payments::Payments,
     reads::Reads,
     replicas::Replicas,
-    storage::{LogWriter, flush_log, recover_state},
+    storage::{flush_log, recover_state},
     venue_lists::{VenueLists, finish_saving},
     venues::Venues,
     watcher::Watcher,
@@ -80,7 +81,6 @@ impl GatewayCore {
             finished: Default::default(),
             payments: Default::default(),
             failures: Default::default(),
-            answers: Default::default(),
             replicas: Replicas::new(
                 node.secret.derive_secret("vireo/replicas", node.configuration.get_network_id()),
                 ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/replicas", &()).expose_bytes())
@@ -95,12 +95,13 @@ impl GatewayCore {
             rng,
         };
         let (mut orders, mut watcher) = Default::default();
-        recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut watcher)?;
+        let mut dealers = Dealers::new(context.rng.random());
+        recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut dealers, &mut watcher)?;
         for account in context.accounts.iter() {
             context.ledger.follow_account(&account.keys.signing_key, account.get_wallet().get_event_count());
         }
         context.ledger.subscribe_to_changes();
-        let (dealers, payments, distributions, reads) = Default::default();
+        let (payments, distributions, reads) = Default::default();
         Ok(Self {
             context,
             orders,
@@ -221,17 +222,19 @@ impl GatewayCore {
             return Ok(());
         };
         match envelope.decode()? {
-            ToMember::Acknowledgement { round, credit } => {
-                context.venues.handle_acknowledgement(context.now_ms, sender, round, credit)
+            ToMember::Acknowledgement { round, credit, silent_dealers } => {
+                context.venues.handle_acknowledgement(context.now_ms, sender, round, credit);
+                if let Some(silences) = silent_dealers {
+                    orders.handle_silences(context, sender, silences);
+                }
             }
             ToMember::Refused { order_digest, refusal } => {
                 orders.handle_refusal(context, sender, &order_digest, &refusal)
             }
-            ToMember::Unmatched(results) => {
-                for (order_digest, no_match_reason) in results {
-                    orders.handle_no_match(context, sender, &order_digest, no_match_reason);
-                }
-            }
+            ToMember::Unmatched(results) => orders.handle_no_trade(context, sender, results),
+            ToMember::Overdue(reports) => orders.handle_overdue(context, sender, reports),
+            ToMember::Shortfalls(shortfalls) => orders.handle_shortfalls(context, sender, shortfalls),
+            ToMember::Equivocation(proof) => orders.handle_equivocation(context, sender, &proof),
             ToMember::Requests(requests) => {
                 dealers.handle_requests(context, envelope.peer, sender.venue, requests)
             }
@@ -245,12 +248,13 @@ impl GatewayCore {
                         notice.winner.and_then(|winner| context.accounts.find_account(&winner))
                     {
                         dealers.handle_match(context, sender, &notice, winner);
-                        orders.handle_quote_match(context, winner, notice.order_digest);
                     }
                     watcher.missing_notices.handle_notice(context, sender, &certificate, &notice);
                     watcher.add_notice(context.now_ms, sender, &certificate, notice);
                 }
             }
+            ToMember::Awards(awards) => dealers.handle_awards(context, envelope.peer, awards),
+            ToMember::Wins(wins) => dealers.handle_wins(context, sender, wins),
             ToMember::Covers { covers } => dealers.handle_covers(context, sender, covers),
             ToMember::Price(message) => {
                 match (context.accounts.find_account(&message.body.recipient), &message.body.content) {
@@ -267,20 +271,6 @@ impl GatewayCore {
                 watcher.missing_notices.add_denials(context, sender, &claims);
                 watcher.add_denials(sender, &claims)
             }
-            ToMember::Late { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_closure(context, sender, &order_digest, dealer);
-                    }
-                }
-            }
-            ToMember::Lost { quotes } => {
-                for (order_digest, dealer) in quotes {
-                    if let Some(dealer) = context.accounts.find_account(&dealer) {
-                        dealers.handle_loss(context, sender, &order_digest, dealer);
-                    }
-                }
-            }
         }
         Ok(())
     }
@@ -294,10 +284,8 @@ impl GatewayCore {
                     context.failures.confirm_failure();
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
-                SyncAction::ConfirmClosure(digest, dealer) => dealers.confirm_closure(&digest, dealer),
-                SyncAction::EmitEvent(account, kind) => context.emit_event(account, kind, None),
+                SyncAction::ConfirmQuotes(keys) => dealers.confirm_quotes(context, keys),
                 SyncAction::SendControls => context.send_controls(),
-                SyncAction::ConfirmPage(version) => context.replicas.failures.confirm_page(version),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
@@ -307,10 +295,7 @@ impl GatewayCore {
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }
-            Completed::VerifiedQuoteRequests(requests) => dealers.handle_verified_requests(context, requests),
-            Completed::SignedQuotes(quotes) => {
-                quotes.into_iter().for_each(|quote| dealers.handle_signed_quote(context, quote))
-            }
+            Completed::Dealer(completion) => dealers.handle_completion(context, completion),
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
             }
@@ -338,23 +323,21 @@ impl GatewayCore {
 
     fn serve_allocations(&mut self) {
         let Self { context, orders, dealers, payments, .. } = self;
-        while let Some((account, allocations)) = context.accounts.poll_allocator(context.now_ms) {
+        while let Some((account, allocations)) = context.accounts.poll_allocator() {
             for allocation in allocations {
                 match allocation {
                     Allocation::Granted { holder, inputs } => match holder {
-                        Holder::Order(nullifier) => orders.handle_grant(context, nullifier, &inputs),
-                        Holder::Quote(digest) => dealers.handle_grant(context, &digest, account, &inputs),
+                        Holder::Order(nullifier) => orders.handle_grant(context, nullifier, inputs),
+                        Holder::Quote(id) => dealers.handle_allocation(context, id, inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
                     },
                     Allocation::Insufficient { holder } => match holder {
                         Holder::Order(nullifier) => orders.fail_order(context, nullifier, Failure::Unfunded),
-                        Holder::Quote(digest) => {
-                            dealers.handle_shortfall(context, &digest, account, Shortfall::Insufficient)
-                        }
+                        Holder::Quote(id) => dealers.handle_allocation(context, id, Vec::new()),
                         Holder::Payment(nullifier) => payments.handle_insufficient(context, &nullifier),
                     },
-                    Allocation::Split { asset, inputs, amounts } => {
-                        payments.start_split(context, account, asset, &inputs, &amounts)
+                    Allocation::Split { id, asset, inputs, amounts } => {
+                        payments.start_split(context, account, id, asset, &inputs, &amounts)
                     }
                 }
             }
@@ -372,7 +355,6 @@ impl GatewayCore {
                 dealers.decline_open_requests(context, account);
             }
             orders.handle_limits_change(context, account);
-            dealers.handle_limits_change(context, account);
         }
         let Context { now_ms, clock, replicas, configuration, effects, .. } = context;
         clock.send_due_probes(*now_ms, configuration, &mut effects.outbox);
@@ -388,7 +370,10 @@ impl GatewayCore {
         }
         self.advance_replicas();
         self.apply_ledger_updates();
-        self.dealers.spawn_verification_jobs(&mut self.context);
+        self.dealers.prepare_round(&mut self.context);
+        for (account, asset) in self.dealers.take_starved_assets() {
+            self.orders.yield_notes(&mut self.context, account, asset);
+        }
         let are_receipts_late =
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
         self.orders.advance(&mut self.context, are_receipts_late);
@@ -401,13 +386,9 @@ impl GatewayCore {
         if context.log.is_entry_due(context.now_ms) {
             orders.spawn_signing_jobs(context);
         }
-        dealers.share_overdue_notes(context);
-        dealers.send_timeouts(context);
-        dealers.send_heartbeats(context);
-        dealers.spawn_signing_jobs(context);
-        dealers.reply_to_callers(context);
+        dealers.finish_round(context);
         watcher.advance(context);
-        flush_log(context, orders, watcher);
+        flush_log(context, orders, dealers, watcher);
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
@@ -466,7 +447,7 @@ impl Core for GatewayCore {
             context.venues.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
             self.orders.price_requests.get_next_deadline_ms(),
-            self.dealers.get_next_deadline_ms(),
+            self.dealers.get_next_deadline_ms(context),
             self.watcher.get_next_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
@@ -482,11 +463,14 @@ impl Core for GatewayCore {
 
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {
         match envelope.decode() {
-            Ok(ToVenue::Responses(_) | ToVenue::Withheld(_) | ToVenue::Price(_)) => {
+            Ok(ToVenue::Responses(_) | ToVenue::Fundings(_) | ToVenue::Price(_)) => {
                 LeaseRequirement::Reservation
             }
             // The watcher challenges a claim whose decision it cannot fetch.
-            Ok(ToVenue::FetchDecisions { .. } | ToVenue::Revoking { .. }) => LeaseRequirement::None,
+            Ok(ToVenue::FetchDecisions { .. }) => LeaseRequirement::None,
+            Ok(ToVenue::Waivers(waivers)) if waivers.iter().all(Waiver::is_cancellation) => {
+                LeaseRequirement::None
+            }
             Err(_) if is_protective_submission(envelope) => LeaseRequirement::None,
             Err(_) if matches!(envelope.decode(), Ok(RegisterRequest::GetTime(_))) => LeaseRequirement::None,
             _ => LeaseRequirement::Quorum,

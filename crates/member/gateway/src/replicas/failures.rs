@@ -19,11 +19,10 @@ use super::{
 };
 use crate::{
     api::FailedOrder,
-    context::{Context, SyncAction, count_bytes},
-    dealers::EXPIRY_TOLERANCE_MS,
+    context::{Context, count_bytes},
     failures::TagAliases,
     finished::{Fingerprint, Finished, Outcome, create_key},
-    storage::LogRecord,
+    log::LogRecord,
 };
 
 /// A write starts at each multiple of this on the local clock, and directly after one that has filled its page.
@@ -48,15 +47,13 @@ pub(crate) struct FinalFailure {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Page {
     number: u64,
-    /// The highest version of a page that a gateway's log was known to have synced before this write.
-    synced_version: u64,
+    /// Stored by earlier releases, and never read.
+    reserved_version: u64,
     /// Whether this page and the earlier ones include the failures that the log had before the first page.
     is_backfilled: bool,
     failures: Vec<FinalFailure>,
-    /// The latest expiry of an order whose request the writer has ended, or may end before its next write.
-    max_expiry_ms: u64,
-    /// The writer's [`Context::get_ledger_lag_ms`], from which a later process tells whether the ledger has halted since.
-    ledger_lag_ms: u64,
+    /// Stored by earlier releases, and never read.
+    reserved_times_ms: [u64; 2],
     /// Those of `failures`. They are stored after the shard, so a delta has none.
     #[borsh(skip)]
     tag_aliases: TagAliases,
@@ -126,14 +123,6 @@ pub(crate) struct FailureReplicas {
     min_backfilled_number: u64,
     /// The gateway has applied the failures of every page up to this version.
     pub(super) applied_version: u64,
-    /// Whether a page has shown that the log lacks synced entries, while requests from before the start may be open.
-    pub is_log_outdated: bool,
-    /// The local time by which any earlier process had stopped. A standby can start before that.
-    pub takeover_ms: u64,
-    /// The latest expiry of an order whose request another disk may have ended, if the log is outdated.
-    pub max_unlogged_expiry_ms: u64,
-    /// The [`Page::synced_version`] of the next write.
-    synced_version: u64,
     /// Whether this process has completed a write.
     pub(super) is_restored: bool,
     /// The local time until which this process knows every final failure. It is `None` once that has passed.
@@ -157,11 +146,6 @@ pub(crate) struct FailureReplicas {
 }
 
 impl FailureReplicas {
-    /// Applies a [`SyncAction::ConfirmPage`].
-    pub fn confirm_page(&mut self, version: u64) {
-        self.synced_version = self.synced_version.max(version);
-    }
-
     /// Returns whether no other process can have reported a final failure that this one lacks.
     pub fn is_exclusive(&self, now_ms: u64) -> bool {
         Some(now_ms) < self.exclusive_until_ms
@@ -243,7 +227,7 @@ impl Context {
                 apply_failure(self, failure);
             }
             self.log.append_change(self.replicas.create_log_record());
-            self.log.run_after_sync(SyncAction::ConfirmPage(self.replicas.failures.version));
+            self.log.request_sync();
         }
         let replicas = &self.replicas.failures;
         if has_adopted_pages || is_first_write {
@@ -326,9 +310,7 @@ impl Context {
             {
                 page.failures.extend(content.failures);
                 page.failures.sort_by_key(|failure| failure.order.tag);
-                (*page_version, page.synced_version) = (version, content.synced_version);
-                (page.is_backfilled, page.max_expiry_ms) = (content.is_backfilled, content.max_expiry_ms);
-                page.ledger_lag_ms = content.ledger_lag_ms;
+                (*page_version, page.is_backfilled) = (version, content.is_backfilled);
             }
         }
         let list_numbers = || pages.iter().map(|(_, page)| page.number);
@@ -338,16 +320,6 @@ impl Context {
         // A page with a higher number and a lower version never reached a quorum.
         pages.retain(|(_, page)| page.number <= last_number);
         pages
-    }
-
-    /// Returns the latest expiry of an order whose request the writer of `page` may have ended.
-    ///
-    /// It also answers in a halt without a quorum, while clients' estimates of ledger time run ahead and it cannot write.
-    fn compute_max_unlogged_expiry_ms(&self, page: &Page) -> u64 {
-        let ledger_time_ms = self.ledger.get_header().map_or(0, |header| header.ledger_time_ms);
-        let halted_ms = self.get_wall_time_ms().saturating_sub(ledger_time_ms + page.ledger_lag_ms);
-        let lead_ms = halted_ms.min(EXPIRY_TOLERANCE_MS);
-        page.max_expiry_ms.max(ledger_time_ms + lead_ms + self.get_attempt_lifetime_ms())
     }
 
     /// Logs those of `aliases` that the disk lacks.
@@ -363,7 +335,6 @@ impl Context {
 
     /// Continues from the last of `pages`.
     fn adopt_pages(&mut self, pages: Vec<(u64, Page)>) {
-        let max_expiry_ms = pages.last().map_or(0, |(_, page)| self.compute_max_unlogged_expiry_ms(page));
         let replicas = &mut self.replicas.failures;
         for (version, page) in pages {
             for failure in &page.failures {
@@ -377,14 +348,6 @@ impl Context {
                 }
             }
             replicas.version = version;
-            if page.synced_version > replicas.applied_version {
-                // Only the holder of the lease can read a register.
-                (replicas.is_log_outdated, replicas.takeover_ms) = (true, self.now_ms);
-            }
-            if replicas.is_log_outdated {
-                replicas.max_unlogged_expiry_ms = max_expiry_ms;
-            }
-            replicas.confirm_page(page.synced_version);
             if (page.number, page.failures.len()) >= (replicas.page.number, replicas.page.failures.len()) {
                 replicas.page = page;
             }
@@ -443,15 +406,7 @@ impl Context {
     }
 
     fn start_write(&mut self, index: u16, version: u64, content: Page) {
-        // The next write completes within about half an interval of its start.
-        let max_expiry_ms =
-            (self.estimate_ledger_time_ms() + WRITE_INTERVAL_MS * 3 / 2 + self.get_attempt_lifetime_ms())
-                .max(self.answers.get_max_unquoted_expiry_ms())
-                .max(self.replicas.failures.max_unlogged_expiry_ms);
-        let ledger_lag_ms = self.get_ledger_lag_ms();
         let Replicas { client, failures: replicas, .. } = &mut self.replicas;
-        let content =
-            Page { synced_version: replicas.synced_version, max_expiry_ms, ledger_lag_ms, ..content };
         // No failure precedes the first page, so it has a shard only if aliases follow.
         if index < FIRST_DELTA_INDEX && (content.number > 0 || !content.tag_aliases.is_empty()) {
             let shard = replicas.filter.get_shard(content.get_position());
