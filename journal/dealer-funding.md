@@ -22,6 +22,7 @@ These rules differ from the plan on paper.
 | A shortfall is reported at once. | At the award deadline, like a loss | Until then a gateway on an empty disk could fund the same quote from a resent award. |
 | A request that is not admitted is declined without being stored. | On two paths that decline is logged. | A restart or a refilled budget would let a quote follow it, which proves an equivocation. |
 | Every answer waits for its round of 20 ms. | One that comes a quarter of the quote timeout after its request is synced at once. | A program that sends one answer at a time would be limited to 50 a second. |
+| A restored funding holds its notes until it expires. | A waiting award takes them 1 s after the restart. | A liar had a loser funded just before a crash. The true award then waited 6 s, and a worse quote won. |
 | A gateway signs a timeout at the request's expiry. | It signs none then. | The coordinator has refused the auction 2.5 s earlier. |
 
 The log holds the signed messages, with the request. Logging only their content would allow signing during the sync, but signing a round takes far less than

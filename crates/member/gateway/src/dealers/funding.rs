@@ -57,7 +57,9 @@ enum Hold {
         has_blocked: bool,
     },
     /// An earlier process has funded the quote, and may have seen its certificate.
-    Restored,
+    Restored {
+        since_ms: u64,
+    },
 }
 
 struct Reservation {
@@ -220,6 +222,7 @@ impl Reservations {
     pub fn restore_notes(
         &mut self,
         accounts: &mut Accounts,
+        now_ms: u64,
         award: AwardTerms,
         inputs: Vec<GroupId>,
         related_ids: impl IntoIterator<Item = ReservationId>,
@@ -233,7 +236,7 @@ impl Reservations {
         let id = self.insert_reservation(award, inputs, Hold::Released);
         let reservation = self.reservations.get_mut(&id).expect("the reservation was just inserted");
         if reservation.restore_inputs(accounts, id) {
-            reservation.hold = Hold::Restored;
+            reservation.hold = Hold::Restored { since_ms: now_ms };
         }
         id
     }
@@ -294,7 +297,9 @@ impl Reservations {
                 return false;
             }
             Hold::Preempted { .. } | Hold::Released => true,
-            Hold::Waiting { .. } | Hold::Signing { .. } | Hold::Certified { .. } | Hold::Restored => false,
+            Hold::Waiting { .. } | Hold::Signing { .. } | Hold::Certified { .. } | Hold::Restored { .. } => {
+                false
+            }
         };
         if is_renewed {
             reservation.member = member;
@@ -377,6 +382,11 @@ impl Reservations {
                 {
                     preempted_sources.insert(source);
                     Hold::Preempted { since_ms, is_timely }
+                }
+                Hold::Restored { since_ms }
+                    if now_ms >= since_ms + PREEMPTION_DELAY_MS && has_waiting_rival() =>
+                {
+                    Hold::Released
                 }
                 Hold::Certified { has_blocked: false } if reservation.list_holdings().any(is_blocking) => {
                     reservation.hold = Hold::Certified { has_blocked: true };

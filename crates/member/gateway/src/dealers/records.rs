@@ -189,6 +189,7 @@ impl Dealers {
             let (award, related_ids) = self.create_award_terms(key, funded.dealer);
             let id = self.reservations.restore_notes(
                 &mut context.accounts,
+                context.now_ms,
                 award,
                 funded.inputs.clone(),
                 related_ids,

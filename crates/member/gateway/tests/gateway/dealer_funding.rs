@@ -446,7 +446,6 @@ fn keep_the_best_quote_while_two_members_lock_its_notes() {
 }
 
 #[test]
-#[should_panic(expected = "the award waits for the restored hold")]
 fn preempt_the_hold_of_a_lying_member_after_a_restart() {
     let (mut fixture, mut client, _) = create_fixture();
     client.lock_notes(&mut fixture, HOLDING, get_decision_node(0, 5));
