@@ -195,15 +195,19 @@ pub(super) async fn stand_by(
                 envelope.peer,
                 &LedgerResponse::from_changes(&configuration, change_count),
             ));
+            // After a recovery, every node that this one knows may be gone.
+            if change_count > configuration.get_change_count() {
+                request_changes(&endpoint, &configuration, envelope.peer);
+            }
         } else if let Ok(StatusRequest) = envelope.decode() {
             endpoint.send(Envelope::new(
                 envelope.peer,
                 &Status { is_ready: false, height: None, abstention: None },
             ));
-        } else if configuration.settlement_nodes.contains(&envelope.peer)
-            && let Ok(LedgerResponse::Changes { receipts, change_count }) = envelope.decode()
-        {
-            claimed_counts.insert(envelope.peer, change_count);
+        } else if let Ok(LedgerResponse::Changes { receipts, change_count }) = envelope.decode() {
+            if configuration.settlement_nodes.contains(&envelope.peer) {
+                claimed_counts.insert(envelope.peer, change_count);
+            }
             if apply_changes(&mut configuration, receipts, &config.get_changes_file(), &endpoint)? {
                 request_changes(&endpoint, &configuration, envelope.peer);
             }
@@ -213,8 +217,11 @@ pub(super) async fn stand_by(
 
 #[cfg(test)]
 mod tests {
+    use std::{net::SocketAddr, thread, time::Instant};
+
     use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission_unchecked};
     use vireo_protocol::{CertifiedBlock, CertifiedHeader};
+    use vireo_runtime::{Addresses, FormatVersion, Role, write_json};
 
     use super::*;
     use crate::test_support::{
@@ -230,30 +237,83 @@ mod tests {
         }
     }
 
-    #[test]
+    /// Returns the receipt of a first block that holds only a replacement. `use_input` takes that block's input.
     #[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
-    fn certify_the_last_block_of_an_epoch_from_the_receipt_of_its_change() {
-        let (directory, mut configuration) = (tempfile::tempdir().unwrap(), create_genesis());
+    fn certify_replacement(use_input: impl FnOnce(BlockInput)) -> Vec<Arc<Receipt>> {
+        let genesis = create_genesis();
         let submissions =
-            [derive_submission_unchecked(&configuration, &create_replacement().submission).unwrap().into()];
+            [derive_submission_unchecked(&genesis, &create_replacement().submission).unwrap().into()];
         let input = BlockInput {
             block_digest: create_digest(1),
             wall_time_ms: 1,
             certified_height: 0,
             submissions: &submissions,
         };
+        use_input(input);
         let executed = Ledger::new(create_genesis(), MemoryStorage::default()).execute_block(input).unwrap();
+        let digest = executed.header.compute_digest(genesis.get_network_id());
+        let signatures = (5..16).map(|index| (index, create_node_key(index.into()).sign(&digest))).collect();
+        let certificate = CertifiedHeader { header: executed.header, signatures };
+        CertifiedBlock { certificate, records: executed.records }.list_change_receipts()
+    }
+
+    #[test]
+    fn certify_the_last_block_of_an_epoch_from_the_receipt_of_its_change() {
+        let (directory, mut configuration) = (tempfile::tempdir().unwrap(), create_genesis());
         let (mut store, reader) = Store::open(directory.path(), create_genesis()).unwrap();
-        store.execute_block(input).unwrap();
+        let receipts = certify_replacement(|input| assert_eq!(store.execute_block(input).unwrap().height, 1));
         certify_epoch_end(&mut store, &configuration).unwrap();
         assert_eq!(reader.get_certificate(), None);
 
-        let digest = executed.header.compute_digest(configuration.get_network_id());
-        let signatures = (5..16).map(|index| (index, create_node_key(index.into()).sign(&digest))).collect();
-        let certificate = CertifiedHeader { header: executed.header, signatures };
-        let receipts = CertifiedBlock { certificate, records: executed.records }.list_change_receipts();
         configuration.apply_receipts(receipts.clone(), &mut create_rng()).unwrap();
         certify_epoch_end(&mut store, &configuration).unwrap();
         assert_eq!(read_changes(&reader, 0).unwrap(), receipts);
+    }
+
+    /// After two recoveries, no node of the genesis file may be left.
+    #[tokio::test]
+    async fn learn_changes_in_standby_from_a_node_outside_the_known_committee() {
+        let (directory, mut latest) = (tempfile::tempdir().unwrap(), create_genesis());
+        latest.apply_receipts(certify_replacement(|_| ()), &mut create_rng()).unwrap();
+        // No other test uses this loopback address, so the port is free.
+        let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
+        let address = SocketAddr::from(([127, second, third, fourth], 7000));
+        let config = NodeConfig {
+            addresses_file: directory.path().join("addresses.json"),
+            data_directory: directory.path().to_owned(),
+            ..NodeConfig::new("candidate".to_owned(), Role::Settlement, address)
+        };
+        let addresses = Addresses { version: FormatVersion, rpc: [].into(), consensus: [].into() };
+        write_json(&config.addresses_file, &addresses).unwrap();
+        let (candidate_key, (stop_sender, stop)) = (create_node_key(100), watch::channel(()));
+        let (candidate, changes_file) = (candidate_key.get_public_key(), config.get_changes_file());
+        let standby = thread::spawn(move || {
+            stand_by(&config, &candidate_key, create_genesis(), stop, |known, _| {
+                known.get_change_count() == 1
+            })
+        });
+
+        let addresses = [(candidate, address.to_string())].into();
+        let (endpoint, mut events) =
+            Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(create_node_key(101)) })
+                .await
+                .unwrap();
+        let (mut timer, deadline) =
+            (create_timer(STANDBY_INTERVAL), Instant::now() + Duration::from_secs(30));
+        while !standby.is_finished() && Instant::now() < deadline {
+            tokio::select! {
+                _ = timer.tick() => request_changes(&endpoint, &latest, candidate),
+                event = events.recv() => {
+                    if let Some(TransportEvent::Message(envelope)) = event
+                        && let Ok(LedgerRequest::GetChanges { change_count }) = envelope.decode()
+                    {
+                        endpoint.send(Envelope::new(candidate, &LedgerResponse::from_changes(&latest, change_count)));
+                    }
+                }
+            }
+        }
+        drop(stop_sender);
+        standby.join().unwrap().unwrap();
+        assert!(changes_file.exists(), "the candidate has saved no change");
     }
 }
