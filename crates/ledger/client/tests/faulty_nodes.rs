@@ -1,11 +1,13 @@
 //! The client against a committee in which five nodes are silent or alter their answers.
 
-use vireo_crypto::{PublicKey, Secret};
+use std::sync::mpsc;
+
+use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome, VerifiedRead};
 use vireo_mock_settlement::{MemoryCommittee, MemoryNode};
 use vireo_protocol::{
-    BondBalance, ChangeAction, EncodedSubmission, Event, NodeAddress, Parameters, StateKey, StateValue,
-    Stream, Submission,
+    BondBalance, CertifiedHeader, ChangeAction, EncodedSubmission, Event, Header, HeaderId, LedgerFork,
+    NodeAddress, Parameters, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
     rpc::{Cursor, InvalidReason, LedgerResponse, Query, ReadResult, SubmitStatus},
     wire::{Envelope, Outbox},
@@ -305,6 +307,37 @@ fn report_no_stale_state_as_complete_after_a_restart() {
             "{first_update:?} after held_height {held_height}"
         );
     }
+}
+
+#[test]
+fn report_a_fork_only_for_a_valid_certificate_of_another_header_at_the_held_height() {
+    let (sender, receiver) = mpsc::channel();
+    let record_certificates = alter_reads(move |result| {
+        result.find_state().into_iter().for_each(|state| sender.send(state.certificate.clone()).unwrap())
+    });
+    let mut fixture = Fixture::new(1, record_certificates);
+    fixture.run_for(1_000);
+    let (certificate, configuration) = (receiver.try_recv().unwrap(), TestNetwork::default().configuration);
+    let find_fork = |held, certificate: &CertifiedHeader| {
+        let mut client = LedgerClient::new(
+            configuration.clone(),
+            &Secret::from_bytes([1; 32]),
+            ClientOptions::for_gateway(),
+        );
+        client.require_header(held);
+        let response = LedgerResponse::Read { request_id: 0, result: ReadResult::Fork(certificate.clone()) };
+        client.handle_response(0, &configuration.settlement_nodes[0], response);
+        let mut outbox = Outbox::default();
+        client.advance(0, &mut outbox);
+        outbox.fork
+    };
+    let certified = certificate.header.compute_id(configuration.get_network_id());
+    let header = Header { state_root: Digest([1; 32]), ..certificate.header };
+    assert_eq!(find_fork(certified, &CertifiedHeader { header, ..certificate.clone() }), None);
+    assert_eq!(find_fork(certified, &certificate), None);
+    let held = HeaderId { digest: Digest([1; 32]), ..certified };
+    assert_eq!(find_fork(HeaderId { height: held.height + 1, ..held }, &certificate), None);
+    assert_eq!(find_fork(held, &certificate), Some(LedgerFork { held, other_digest: certified.digest }));
 }
 
 #[test]

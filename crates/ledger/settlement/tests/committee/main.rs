@@ -10,9 +10,10 @@ mod readiness;
 
 use std::{thread, time::Duration};
 
+use vireo_crypto::Digest;
 use vireo_protocol::{
-    EncodedSubmission,
-    rpc::{Query, ReadResult, SubmitStatus},
+    EncodedSubmission, HeaderId,
+    rpc::{Query, ReadRequest, ReadResult, SubmitStatus},
 };
 use vireo_runtime::{SystemClock, WallClock};
 
@@ -51,6 +52,27 @@ fn order_certify_and_serve_submissions() {
         panic!("a read that waits for min_height must be answered");
     };
     assert!(state.certificate.header.height >= height + 3);
+}
+
+#[test]
+fn keep_running_after_reads_that_name_a_forged_header() {
+    let mut network = Network::start();
+    let certificate = network.read_blocks(0, 2).remove(0).certificate;
+    let certified = certificate.header.compute_id(network.configuration.get_network_id());
+    let mut read_state = |index, held| {
+        let query = Query::State { keys: Vec::new() };
+        let request =
+            ReadRequest { request_id: 0, min_height: 2, max_wait_ms: 500, query, held_header: Some(held) };
+        network.send_read(index, &request)
+    };
+    let forge_header = |height| HeaderId { height, digest: Digest([1; 32]) };
+    assert_eq!(read_state(0, forge_header(1)), ReadResult::Fork(certificate));
+    for height in [0, u64::MAX] {
+        assert_eq!(read_state(0, forge_header(height)), ReadResult::Unavailable);
+    }
+    assert!(matches!(read_state(0, certified), ReadResult::State(_)));
+    network.submit_top_ups(10);
+    network.check_convergence();
 }
 
 #[test]

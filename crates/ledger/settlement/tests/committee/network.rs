@@ -434,16 +434,19 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
     }
 
     pub fn read(&mut self, index: usize, min_height: u64, max_wait_ms: u32, query: &Query) -> ReadResult {
+        let query = query.clone();
+        self.send_read(
+            index,
+            &ReadRequest { request_id: 0, min_height, max_wait_ms, query, held_header: None },
+        )
+    }
+
+    /// Sends `request` under a new id until node `index` answers.
+    pub fn send_read(&mut self, index: usize, request: &ReadRequest) -> ReadResult {
         self.retry_until(|network| {
             network.next_request_id += 1;
             let expected_id = network.next_request_id;
-            let request = ReadRequest {
-                request_id: expected_id,
-                min_height,
-                max_wait_ms,
-                query: query.clone(),
-                held_header: None,
-            };
+            let request = ReadRequest { request_id: expected_id, ..request.clone() };
             network.send_message(index, &LedgerRequest::Read(request));
             network.receive_response(|_, response| match response {
                 LedgerResponse::Read { request_id, result } if request_id == expected_id => Some(result),
