@@ -48,6 +48,12 @@ R adds 1 ms of ledger time and starts no window, and the next block adds at most
 5. **Restored nodes that report to one another** set a view bound of 3, which any survivor's finalization exceeds. They no longer do. They must still report to intact nodes: without that, ten intact nodes beside two
    wiped ones never got their ten reports, and `abstain_after_losing_votes_even_if_all_peers_restart` failed.
 6. **R commits to the operators' signatures,** so two copies of one proposal could give two blocks. Approvals end at the threshold, and one file goes round.
+7. **A lying survivor could reorder the approvals,** clear the signatures and pass the file on. The next survivor then executed another block than the earlier ones, for good.
+   Only the threshold's number of approvals, in ascending order, is now executed. A liar that also holds an operator's key can still exchange one, so firms compare the file with the published one.
+8. **A file without a change had nothing that vouched for its survivors.** A liar could turn a half-signed recovery into one, drop the survivor that had refused, and get the lost keys' signatures
+   without `--absent`, which is the fork of item 1. Each survivor now needs a seal at the file's parent.
+9. **A healthy network could be sealed node by node,** and halted at the sixth. `seal` now asks the peers, and refuses if the node and the ready ones are a quorum. With six lost that cannot be, so no option overrides it.
+10. **After two recoveries no node of the genesis file was left,** and the new nodes waited for ever, although ten survivors called them. A node in standby now takes changes from any peer, since each verifies by itself.
 
 What remains: if survivors execute two different files and neither has six, only `--accept-loss` goes on. A disk that was rolled back and never started again is taken for a survivor's, and counts in B.
 

@@ -321,3 +321,21 @@ fn halt_a_committee_from_backups_and_stop_a_gateway_at_its_second_history() {
     wait_until(|| gateway.try_wait().unwrap().is_some_and(|status| !status.success()));
     assert!(count_forks() > previous_count, "the restarted gateway has not found the fork");
 }
+
+#[test]
+fn seal_no_node_that_completes_a_quorum() {
+    let directory = TestDirectory::new();
+    directory.create_network(&create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap()));
+    let test = directory.start_network();
+    let mut committee = Committee::new(&test);
+    let names = committee.names.clone();
+    let seal = format!("recovery seal {} --output first.seal", format_config(&names[0]));
+    committee.kill_nodes(&names[..6]);
+    test.check_error(&seal, 1, "10 other settlement nodes are ready");
+    committee.start_nodes(&names[..1]);
+    wait_until(|| {
+        committee.read_status().lines().any(|row| row.starts_with("settlement-0 ") && row.contains(" ready "))
+    });
+    committee.kill_nodes(&[names[0].clone(), names[6].clone()]);
+    test.run_vireo(&seal);
+}

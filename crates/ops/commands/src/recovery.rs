@@ -1,9 +1,13 @@
 //! `vireo recovery`: the steps that restart a ledger after the loss of more than five settlement disks.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vireo_crypto::SigningKey;
+use vireo_deployment::count_ready_nodes;
 use vireo_genesis::Layout;
 use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_runtime::{
@@ -15,6 +19,8 @@ use crate::{
     change::{SignArguments, describe_change, read_node},
     output::{check_absent, print_text},
 };
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum RecoveryCommand {
@@ -112,7 +118,12 @@ pub fn run_command(command: RecoveryCommand) -> Result<()> {
     match command {
         RecoveryCommand::Seal { node, output, is_loss_accepted } => {
             check_absent(&output)?;
-            let seal = node.open_node()?.seal(is_loss_accepted)?;
+            let config = NodeConfig::load(&node.config)?;
+            let node = StoppedNode::open(&config)?;
+            if !node.is_sealed() {
+                check_quorum_lost(&config, node.get_configuration())?;
+            }
+            let seal = node.seal(is_loss_accepted)?;
             write_json(&output, &seal)?;
             let (state, path) = (seal.state, output.display());
             print_text(&format!(
@@ -150,6 +161,22 @@ pub fn run_command(command: RecoveryCommand) -> Result<()> {
             })
         }
     }
+}
+
+/// Fails if the stopped node of `config` and the ready nodes form a quorum.
+#[tokio::main(flavor = "current_thread")]
+async fn check_quorum_lost(config: &NodeConfig, configuration: &Configuration) -> Result<()> {
+    let mut addresses = config.load_addresses()?.rpc;
+    for node in configuration.list_addresses() {
+        addresses.entry(node.key).or_insert_with(|| node.address.clone());
+    }
+    let ready_count = count_ready_nodes(addresses, &configuration.settlement_nodes, STATUS_TIMEOUT).await?;
+    ensure!(
+        ready_count + 1 < SETTLEMENT_QUORUM,
+        "{ready_count} other settlement nodes are ready, so the ledger needs no recovery; start {} again",
+        config.name
+    );
+    Ok(())
 }
 
 fn describe_recovery(configuration: &Configuration, recovery: &Recovery) -> String {

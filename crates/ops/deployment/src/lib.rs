@@ -17,6 +17,7 @@ pub use marker::remove_incomplete_marker;
 pub use membership::Membership;
 pub use network::{Network, NodeUsage};
 pub use ports::{PortBlock, PortRange};
+pub use probe::count_ready_nodes;
 pub use process::{
     Process, create_command, create_exit_error, exit_with_parent, read_cpu_time, read_peak_memory_bytes,
 };

@@ -1,6 +1,9 @@
 //! Asks nodes for their status.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use tokio::{
@@ -11,6 +14,31 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::wire::Envelope;
 use vireo_runtime::{Status, StatusRequest};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
+
+/// Returns how many of the nodes with `keys` answer within `timeout` that they are ready.
+pub async fn count_ready_nodes(
+    addresses: AddressBook,
+    keys: &[PublicKey],
+    timeout: Duration,
+) -> Result<usize> {
+    let StatusProbe { endpoint, mut events, .. } = StatusProbe::start(addresses).await?;
+    keys.iter().for_each(|&key| endpoint.send(Envelope::new(key, &StatusRequest)));
+    let (mut pending_keys, mut ready_count) = (HashSet::<_>::from_iter(keys.iter().copied()), 0);
+    let deadline = Instant::now() + timeout;
+    while !pending_keys.is_empty()
+        && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
+    {
+        let (key, is_ready) = match event {
+            TransportEvent::Message(envelope) => {
+                (envelope.peer, envelope.decode().is_ok_and(|status: Status| status.is_ready))
+            }
+            TransportEvent::Disconnected(key) => (key, false),
+            TransportEvent::Connected(_) => continue,
+        };
+        ready_count += usize::from(pending_keys.remove(&key) && is_ready);
+    }
+    Ok(ready_count)
+}
 
 pub(crate) struct StatusProbe {
     endpoint: Endpoint,

@@ -47,6 +47,14 @@ impl StoppedNode {
         })
     }
 
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.configuration
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.get_seal_marker().exists()
+    }
+
     fn find_index(&self) -> Result<u8> {
         find_index(&self.configuration, &self.signing_key.get_public_key())
     }
@@ -110,7 +118,7 @@ impl StoppedNode {
             "node {index} is not among the survivors {:?}",
             recovery.survivors
         );
-        ensure!(self.get_seal_marker().exists(), "node {index} is not sealed");
+        ensure!(self.is_sealed(), "node {index} is not sealed");
         let lost_votes = Marker::for_lost_votes(&self.data_directory);
         ensure!(
             !lost_votes.exists() || recovery.permits_restored_nodes(),

@@ -50,6 +50,8 @@ pub struct Recovery {
     /// `None` if `parent` follows an uncertified change, whose receipt the next change needs. This file then only
     /// certifies that one.
     pub change: Option<SignedChange>,
+    /// Without a change, only these show that each survivor was sealed at `parent`.
+    seals: Vec<Seal>,
     /// From `first_height` on. It is empty until a survivor has signed.
     headers: Vec<SignedHeader>,
     /// The certified changes so far.
@@ -119,6 +121,13 @@ impl Recovery {
                 String::from_iter(states.iter().map(describe_state))
             );
         }
+        let is_change_pending = parent.change_count != configuration.get_change_count();
+        let intact_count = states.values().filter(|state| !state.has_lost_votes).count();
+        ensure!(
+            is_change_pending || intact_count < SETTLEMENT_QUORUM,
+            "{intact_count} nodes are intact, so the ledger needs no recovery; delete sealed-{} from each data directory, and start them",
+            configuration.get_current_epoch().number
+        );
         let survivors = BTreeSet::from_iter(states.keys().copied());
         let lost_indexes = list_other_indexes(&survivors);
         ensure!(
@@ -132,7 +141,7 @@ impl Recovery {
             replacements: lost_indexes.into_iter().zip(new_nodes.iter().map(|node| node.key)).collect(),
             is_loss_accepted,
         });
-        let change = (parent.change_count == configuration.get_change_count())
+        let change = (!is_change_pending)
             .then(|| configuration.create_change(action, new_nodes).map(SignedChange::new))
             .transpose()?;
         let certified_height =
@@ -144,6 +153,7 @@ impl Recovery {
             first_height: certified_height.saturating_add(1),
             parent,
             change,
+            seals: seals.iter().map(Seal::copy_without_changes).collect(),
             headers: Vec::new(),
             changes: configuration.list_receipts_after(0).map(ChangeReceipt).collect(),
         };
@@ -185,7 +195,17 @@ impl Recovery {
                 "the survivors are not the nodes that the change keeps"
             );
         }
+        self.verify_seals(configuration)?;
         self.verify_headers(configuration)
+    }
+
+    fn verify_seals(&self, configuration: &Configuration) -> Result<()> {
+        let parent_seals = self.seals.iter().filter(|seal| seal.state.executed_header == self.parent);
+        let sealed_indexes = parent_seals.map(|seal| seal.verify(configuration)).collect::<Result<_>>()?;
+        match self.survivors.difference(&sealed_indexes).next() {
+            Some(index) => bail!("survivor {index} has no seal at the file's parent"),
+            None => Ok(()),
+        }
     }
 
     fn count_headers(&self) -> u64 {
@@ -235,8 +255,16 @@ impl Recovery {
     /// Like [`Self::verify`], and also checks the operators' signatures.
     pub(crate) fn verify_approved(&self, configuration: &mut Arc<Configuration>) -> Result<()> {
         self.verify(configuration)?;
-        (self.change.iter().try_for_each(|signed| configuration.check_signed_change(signed)))
-            .context("the operators have not approved the recovery")
+        let Some(signed) = &self.change else { return Ok(()) };
+        configuration.check_signed_change(signed).context("the operators have not approved the recovery")?;
+        // Any other list of the same approvals would give another block.
+        let threshold = configuration.operators.threshold;
+        ensure!(
+            signed.signatures.len() == usize::from(threshold)
+                && signed.signatures.is_sorted_by_key(|signature| signature.operator),
+            "the file's approvals are altered: expected exactly {threshold}, in ascending order of key"
+        );
+        Ok(())
     }
 
     /// Adds an operator's signature. The block commits to the set of signatures, so that ends at the threshold.

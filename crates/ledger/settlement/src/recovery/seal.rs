@@ -47,6 +47,10 @@ impl Seal {
         Self { version: FormatVersion, state, signature: signing_key.sign(&state.compute_digest()), changes }
     }
 
+    pub(super) fn copy_without_changes(&self) -> Self {
+        Self { changes: Vec::new(), ..*self }
+    }
+
     /// Checks that a node of the current epoch has signed this seal in that epoch, and returns the node's index.
     pub(super) fn verify(&self, configuration: &Configuration) -> Result<u8> {
         let SealedState { node_key, epoch, certified_height, .. } = self.state;

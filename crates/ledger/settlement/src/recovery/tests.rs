@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use vireo_crypto::{Digest, ProofScheme};
 use vireo_ledger_rules::{BlockInput, verify_submissions};
 use vireo_protocol::{
-    GENESIS_VERSION, GenesisSpec,
+    GENESIS_VERSION, GenesisSpec, Operators,
     rpc::{InvalidReason, SubmitStatus},
 };
 use vireo_runtime::{NodeConfig, Role, write_json, write_key_file};
@@ -244,6 +244,73 @@ fn certify_a_pending_change_of_the_committee_before_the_recovery() {
         Vec::from_iter(configuration.list_epochs().iter().map(|epoch| epoch.get_base_height())),
         [0, 3, 4]
     );
+}
+
+#[test]
+fn refuse_a_recovery_of_a_quorum_of_intact_nodes() {
+    let committee = Committee::new(0..11);
+    assert_refusal(committee.propose_recovery(0..11, false), "11 nodes are intact");
+    assert_refusal(committee.propose_recovery(0..11, true), "11 nodes are intact");
+    committee.propose_recovery(0..10, false).unwrap();
+    Marker::for_lost_votes(&committee.create_config(10).data_directory).create().unwrap();
+    committee.propose_recovery(0..11, true).unwrap();
+}
+
+/// Returns six survivors and a recovery that two of three operators have approved. The first survivor has signed it.
+fn start_recovery_of_three_operators() -> (Committee, Recovery) {
+    let mut spec = create_genesis().get_genesis_spec().clone();
+    let keys = [0, 1, 2].map(|offset| create_node_key(OPERATOR_INDEX + offset).get_public_key()).into();
+    spec.operators = Operators { keys, threshold: 2 };
+    let committee = Committee::with_genesis(Arc::new(spec.try_into().unwrap()), 0..6);
+    let mut recovery = committee.approve_recovery(0..6);
+    recovery.approve(&committee.genesis, &create_node_key(OPERATOR_INDEX + 1)).unwrap();
+    committee.sign_as_survivors(&mut recovery, 0..1).unwrap();
+    (committee, recovery)
+}
+
+/// Returns what a lying survivor can pass on in place of `recovery`.
+fn alter_approvals(recovery: &Recovery, alter: impl FnOnce(&mut SignedChange)) -> Recovery {
+    let mut altered = Recovery { headers: Vec::new(), ..recovery.clone() };
+    alter(altered.change.as_mut().unwrap());
+    altered
+}
+
+#[test]
+fn execute_no_recovery_with_reordered_or_additional_approvals() {
+    let (committee, mut recovery) = start_recovery_of_three_operators();
+    let reordered = alter_approvals(&recovery, |signed| signed.signatures.reverse());
+    let extended = alter_approvals(&recovery, |signed| {
+        signed.add_signature(&create_node_key(OPERATOR_INDEX + 2));
+        signed.signatures.sort_by_key(|signature| signature.operator);
+    });
+    for mut altered in [reordered, extended] {
+        assert_refusal(committee.sign_as_survivors(&mut altered, 1..2), "approvals are altered");
+    }
+    committee.sign_as_survivors(&mut recovery, 1..6).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "which is another recovery")]
+fn join_survivors_after_a_lying_operator_has_replaced_an_approval() {
+    let (committee, mut recovery) = start_recovery_of_three_operators();
+    let mut altered = alter_approvals(&recovery, |signed| {
+        signed.signatures.pop();
+        signed.add_signature(&create_node_key(OPERATOR_INDEX + 2));
+        signed.signatures.sort_by_key(|signature| signature.operator);
+    });
+    drop(committee.sign_as_survivors(&mut altered, 1..2));
+    committee.sign_as_survivors(&mut recovery, 1..6).unwrap();
+}
+
+/// Without the change, no operator's signature covers `survivors`.
+#[test]
+fn sign_offline_no_recovery_that_is_stripped_of_its_change_and_of_a_survivor() {
+    let committee = Committee::new(0..7);
+    let mut recovery = committee.approve_recovery(0..7);
+    committee.sign_as_survivors(&mut recovery, 0..6).unwrap();
+    let parent = recovery.headers[2].header;
+    let mut stripped = Recovery { change: None, parent, survivors: (0..6).collect(), ..recovery };
+    assert_refusal(committee.sign_offline(&mut stripped, 7..8, &[]), "has no seal at the file's parent");
 }
 
 #[test]
