@@ -100,6 +100,11 @@ The tests found two bugs. A replica that learned of a forced lineage restarted i
 rejoined that, and repeated this for ever. It now adopts the lineage at once, and no superseded peer draws it back. And a snapshot carried the segments
 of deferred prunes, which its receiver then kept.
 
+The process tests passed 40 runs of 40 at load averages of 15 to 115. With all of them on one core of a machine at a load of 110 to 190, replicas that needed a
+snapshot were still without one after 90 s. The sender read each chunk on the applier's thread, behind its backlog, and gave the first step only 3 s. Both are changed, but
+that was not shown to be the whole cause: the next runs met a load of 300 to 575, at which several tests under continuous load still failed or did not finish.
+Their load is open loop and seals about 30 segments a second, so the applier probably falls behind on a saturated disk.
+
 A kill does not drop unsynced pages, so no test shows that the syncs themselves are in the right order.
 
 ## Limits

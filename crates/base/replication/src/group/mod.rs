@@ -247,15 +247,17 @@ impl Replica<'_> {
                         return decision;
                     }
                 };
+            // Once Raft runs, the answers can only lower the minimum.
+            if self.server.raft.get().is_some() {
+                continue;
+            }
             if self.started_at.elapsed() > OBSTACLE_WARNING_DELAY
                 && logged_obstacle.as_ref() != Some(&obstacle)
             {
                 tracing::warn!("cannot recover yet: {obstacle}");
                 logged_obstacle = Some(obstacle.clone());
             }
-            if self.server.raft.get().is_none() {
-                self.context.status.lock().obstacle = Some(obstacle);
-            }
+            self.context.status.lock().obstacle = Some(obstacle);
         }
     }
 

@@ -9,14 +9,17 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::Snapshot;
-use tokio::sync::{Mutex, RwLock};
+use tokio::{
+    sync::{Mutex, RwLock},
+    task::spawn_blocking,
+};
 use vireo_runtime::{SegmentView, get_segment_path, measure_segment, sync_directory};
 
 use super::{
     Raft,
     applier::Applier,
     directory::{Checkpoint, Directory, list_paths},
-    link::{Link, REQUEST_TIMEOUT, RequestError},
+    link::{Link, RequestError},
     messages::{Refusal, Request, Response, SnapshotItem, SnapshotStep},
     store::Store,
     types::Vote,
@@ -27,8 +30,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 const MAX_PIPELINED_CHUNKS: usize = 4;
 /// The receiver syncs at this spacing, which bounds what the last step has to sync.
 const SYNC_SPACING_BYTES: u64 = 32 << 20;
-/// Covers the receiver's disk, which in the last step verifies everything.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(20);
+/// These cover the receiver's disk. The first step deletes an earlier attempt, and the last one verifies everything.
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(300);
 
 enum Source {
@@ -100,7 +103,7 @@ impl SnapshotSender {
         let send_step = |step, timeout| {
             link.send_request(peer_index, Request::Snapshot { vote, transfer_id, step }, timeout)
         };
-        if let Response::HigherVote(vote) = send_step(SnapshotStep::Begin, REQUEST_TIMEOUT).await? {
+        if let Response::HigherVote(vote) = send_step(SnapshotStep::Begin, STEP_TIMEOUT).await? {
             return Ok(vote);
         }
         let _transfer = self.transfers.read().await;
@@ -118,11 +121,12 @@ impl SnapshotSender {
                     responses.next().await.transpose()?;
                 }
                 let source = source.clone();
-                let bytes = self.applier.call_store(move |_| source.read_chunk(offset)).await?;
-                responses.push(send_step(
-                    SnapshotStep::Chunk { item: item.clone(), offset, bytes },
-                    CHUNK_TIMEOUT,
-                ));
+                // On the applier's thread, each chunk would wait for that thread's whole backlog.
+                let bytes = spawn_blocking(move || source.read_chunk(offset))
+                    .await
+                    .map_err(|_| StorageError::Stopped)??;
+                responses
+                    .push(send_step(SnapshotStep::Chunk { item: item.clone(), offset, bytes }, STEP_TIMEOUT));
             }
         }
         while responses.next().await.transpose()?.is_some() {}
