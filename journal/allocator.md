@@ -75,7 +75,7 @@ previous release. The slowest order took 5.7 s instead of 56 s. Neither is a tim
 
 | Test | Reason |
 | --- | --- |
-| `make_the_same_trades_and_splits_whatever_the_unfilled_amounts`, `fund_a_quote_at_the_same_time_whatever_its_amount`, `sell_a_whole_holding_while_an_unfilled_quote_has_a_lease` | A quote no longer reaches the allocator. |
+| `make_the_same_trades_and_splits_whatever_the_unfilled_amounts`, `fund_a_quote_at_the_same_time_whatever_its_amount`, `sell_a_whole_holding_while_an_unfilled_quote_has_a_lease`, `sell_a_whole_holding_while_thousands_of_leases_are_open` | A quote no longer reaches the allocator. |
 | `give_one_asset_of_a_package_the_inputs_that_the_others_do_not_need` | An award that needs more than its share of the inputs waits for a merge: `merge_notes_that_exceed_the_input_limit`. |
 | `merge_the_surplus_notes_of_a_busy_pool` | Now `bound_the_number_of_notes_in_a_steady_flow`. |
 | `tell_reserved_from_insufficient` | Held notes only cause a wait: `make_a_request_insufficient_only_by_a_certified_trade`. |

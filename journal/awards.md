@@ -32,7 +32,7 @@ Two premises caused most known issues of the trading path.
 All three together, in one replay of a dealer that sells out (`small`, 6,000 orders at 300/s, a machine too loaded for timing): no wrong winner or missing trade, and
 11.75% of orders without their best quote, where the workload's funding forces about 11.62%.
 
-## Rules that differ from the plan
+## Rules that differ from the first design
 
 | Planned | Built | Why |
 | --- | --- | --- |
@@ -66,3 +66,5 @@ All three together, in one replay of a dealer that sells out (`small`, 6,000 ord
 | `decline_only_short_requests_after_a_paused_venue_has_let_matches_expire`, `report_no_decline_of_a_request_that_a_delay_has_made_too_short` | Short requests are no longer counted, so the dealer sees all of them. Both still check their outcomes. |
 | `trade_orders_whose_notes_come_from_a_delayed_split` | It no longer requires that orders start on a split's unexecuted outputs. |
 | `keep_asking_a_dealer_whose_collisions_five_settlement_nodes_deny`, `keep_the_best_dealer_if_its_first_quote_precedes_the_split_that_creates_its_notes` | There is no collision query, and a funding uses only notes that are on the ledger. |
+| `tell_only_its_client_whether_the_dealer_spent_the_notes_of_a_refused_trade` | Settlement nodes no longer answer that query. |
+| `limit_a_gateway_that_is_always_late_to_a_fifth_of_the_time`, `charge_the_answers_that_a_paused_member_reads_together_once`, `stop_waiting_for_a_silent_gateway_until_it_responds` | These are the three unit tests of the venue's budgets. |

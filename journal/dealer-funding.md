@@ -11,7 +11,7 @@ matches. Leases, exclusive notes, collision records, loss reports and withheld r
 A quote signs prices and reserves nothing. `dealers/quote_state.rs` is its state machine, and a test walks every path of it. `dealers/funding.rs` is the dealer's
 only user of the allocator. Responses and fundings are signed in rounds, logged, synced, and only then sent.
 
-These rules differ from the plan on paper.
+These rules differ from the first design.
 
 | Planned | Built | Why |
 | --- | --- | --- |
@@ -41,8 +41,10 @@ its sync, and a restart would depend on signing again to the same bytes.
 | `trade_a_short_lived_best_quote_although_a_rival_has_just_lost_its_disk` | The rival is now asked, as after any restart. The bound of 1 s applies if its program reconnects. Otherwise only the winner is checked. |
 | `ask_a_twice_refused_dealer_again_only_if_the_lifetime_covers_another_refusal` | Now `leave_a_dealer_out_after_two_refusals_at_any_lifetime`: honest fundings no longer collide. |
 | `count_no_refusal_whose_repeated_auction_a_late_rival_has_left_undecided` | It excused a collision that followed a repeat without exclusive notes. Its successor requires that an undecided auction is not a second refusal. |
-| `keep_the_best_dealer_if_a_slow_split_*`, `send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost` | They concerned exclusive notes. Their successors delay or lose the split for four awards, and allow no refusal. |
+| `keep_the_best_dealer_if_a_slow_split_spends_the_notes_for_its_repeated_quote`, `keep_the_best_dealer_if_a_slow_split_creates_the_notes_for_its_repeated_quote`, `send_a_repeated_quote_at_the_quote_timeout_if_its_split_is_lost` | They concerned exclusive notes. Their successors delay or lose the split for four awards, and allow no refusal. |
 | `sign_no_worse_winner_of_a_short_auction_whose_coordinator_ignores_the_earlier_quotes` | No message names earlier quotes. Its successor has two liars that never reach the best dealer. |
 | `repeat_an_auction_only_eight_times_if_one_member_keeps_reporting_a_dealers_outage` | One member's report now causes no repeat at all. |
 | `report_a_quote_timeout_if_a_dealers_gateway_stays_down` | It counts nine attempts instead of seven, since no attempt is extended. |
 | `settle_every_order_across_a_scheduled_roll_and_roll_no_earlier` | Its roll is 1 s later. No quote is awarded in a date's last second, so those orders trade on the next date. |
+| `record_the_decline_of_a_quote_that_has_waited_for_notes` | Now `record_the_shortfall_of_an_awarded_quote` |
+| `report_no_unlogged_quote_as_declined_after_a_start_from_an_old_header` | It expects `NotFound` for the earlier id, since no quote is `waiting`. |

@@ -30,3 +30,4 @@ an order gets no attempt once less than the quote timeout plus that delay remain
 | --- | --- |
 | `follow_old_headers_only_after_a_step_back_or_a_series_of_them`, `take_no_old_header_as_the_present_although_a_slow_host_clock_matches_it`, `follow_a_step_back_during_a_halt_once_the_nodes_have_stated_their_clocks` | They tested the inference from headers. `clock.rs` has the tests of its replacement. |
 | `take_no_old_header_as_the_present_after_a_forward_step_during_a_disconnection` | `continue_an_order_from_before_a_step_forward_after_a_restart` and `continue_an_order_of_a_gateway_that_has_reconnected_in_a_long_halt_and_restarts` state its outcome. |
+| `count_the_host_clock_only_as_far_as_slow_blocks_explain_it` | The host's clock no longer corrects the delay. `start_no_attempt_that_a_slow_committee_cannot_execute_within_the_lifetime` states the outcome. |

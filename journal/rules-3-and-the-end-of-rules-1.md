@@ -31,6 +31,8 @@ later first record time, and `submit` refuses a new one from rules 1.
 | `trade_no_attempt_after_a_long_halt_under_rules_1`, `show_no_request_to_a_dealer_whose_quote_could_not_win_under_rules_1` | They need an attempt under rules 1. `refuse_an_order_under_rules_1_and_trade_it_after_the_adoption` shows that none is signed. |
 | `repeat_a_revocation_that_no_settlement_node_received_during_a_long_halt` | Under later rules the attempt's own bound ends it in that halt, so the test could not fail. |
 | `refuse_to_adopt_rules_2_shortly_before_a_scheduled_roll` | `announce_a_coupon_whose_record_time_directly_follows_an_adoption` shows that such a roll now records its holders. |
+| `announce_a_coupon_whose_record_time_directly_follows_the_adoption_of_rules_2`, `stage_a_roll_after_the_adoption_of_rules_2_only_once_it_records_holders` | No new adoption leads to rules 2. That test and `stage_a_roll_that_records_holders_directly_after_an_adoption` adopt rules 3. |
+| One assertion of `record_no_coupon_until_every_bond_trade_under_rules_1_has_expired` | It refused an attempt under rules 1 that could outlast the adoption. None is signed. |
 
 ## Collars
 

@@ -12,3 +12,6 @@ A file with a new suspect id costs one read of the account's last 65,536 events.
 
 A cut inside the last cell leaves a valid file without a final line end, which many exports lack too, so refusing it would refuse ordinary files.
 The commands print counts and totals instead, and take `--row-count`. `refuse_a_file_that_is_truncated_inside_its_last_cell` is dropped, since no reader can pass it.
+
+`refuse_an_id_that_was_read_as_windows_1251` and `refuse_an_id_that_is_rewritten_with_an_unknown_spelling_of_a_month` required the reader to refuse such an id by itself.
+They are now `relate_an_id_to_its_original_*`, since the refusal needs the earlier id.

@@ -63,17 +63,19 @@ Rejected: revoking after two round trips unless the coordinator objects, as befo
 
 | Test | Change and reason |
 | --- | --- |
-| `refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions`, `refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival`, `lease_no_note_of_an_extended_auction_while_others_are_free` | One test with all their seeds, which allows no collision at all |
+| `refuse_no_repeated_quote_while_a_late_rival_extends_the_auctions`, `refuse_no_quote_directly_after_a_refused_one_while_auctions_are_repeated_for_a_late_rival`, `lease_no_note_of_an_extended_auction_while_others_are_free` | Now `refuse_no_quote_while_a_late_rival_delays_the_auctions`, with all their seeds, which allows no collision at all |
 | `serve_a_burst_from_single_notes_at_the_best_quote` | Merged into `refuse_no_instruction_of_a_burst_on_single_notes`, which now passes |
-| `refuse_no_repeated_quote_*` in `penalties.rs` and `slow_dealers.rs` | Renamed. They required a first collision, and now allow none. |
+| `refuse_no_repeated_quote_while_overlapping_orders_buy_a_whole_holding`, `refuse_no_repeated_quote_of_a_dealer_that_answers_just_before_the_quote_timeout`, `refuse_no_repeated_quote_of_a_dealer_that_answers_after_the_first_request_has_expired`, `refuse_no_repeated_quote_of_a_dealer_whose_gateway_restarts_after_the_first_refusal`, `split_a_free_note_instead_of_reusing_the_lease_of_an_open_auction` | Now `refuse_no_quote_*` in `penalties.rs` and `slow_dealers.rs`. They required a first collision, and now allow none. |
+| `refuse_no_repeated_quote_of_a_dealer_whose_split_takes_seconds` | Dropped. It required a first collision. `keep_the_best_quote_of_a_new_dealer_whose_split_takes_seconds` delays the split. |
+| `refuse_no_order_of_a_dealer_whose_own_quote_spends_its_note` | Now `refuse_no_order_of_a_dealer_whose_own_quote_needs_its_note` |
 | `keep_asking_a_dealer_that_can_fill_only_one_of_two_simultaneous_orders` | Now `exclude_no_dealer_that_sells_out`, with shortfalls for collisions |
 | `keep_the_best_quote_while_a_cancelled_repeat_reserves_the_dealers_holding` | No repeat reserves notes. It now cancels an order for the whole holding. |
 | `keep_the_best_quote_of_a_dealer_whose_notes_are_refused_six_times_under_overload` | Dropped. It forged notes instead of colliding, and `leave_a_dealer_out_under_overload_only_after_six_refusals` requires the opposite. |
 | `refuse_no_order_of_a_hedging_dealer_whose_coordinator_misses_its_announcement` | Dropped. A quote cannot take an order's notes, so nothing is announced. Its sibling remains. |
 | `revoke_a_dealers_failed_order_after_a_restart_only_if_it_is_cancelled` | A timeout now closes the attempt, so `revoke_no_attempt_whose_auction_has_timed_out` expects no payment. |
 | `revoke_an_attempt_once_another_order_has_released_its_notes`, `trade_no_cancelled_order_while_another_order_holds_its_notes` | One test with both delays, which passes |
-| The tests of `live_attempts.rs` that start a refused attempt after the cancellation | **Weaker:** they start it after 2 s instead of 0.5 or 1 s. The random one no longer exempts any attempt. |
-| `trade_in_the_first_attempt_beside_a_forged_quote_under_a_long_quote_timeout` | **Weaker:** it expects the third auction. Only a waiver can close the first. |
+| The tests of `live_attempts.rs` that start a refused attempt after the cancellation | **Weaker:** they start it after 2 s instead of 0.5 or 1 s. The random one no longer exempts any attempt, and ends attempts as `Incomplete` or `ResponseExpired` in place of a timeout. |
+| `trade_in_the_first_attempt_beside_a_forged_quote_under_a_long_quote_timeout` | **Weaker:** as `trade_beside_a_forged_quote_and_a_dead_gateway_under_a_long_quote_timeout`, it expects the third auction. Only a waiver can close the first. |
 | `trade_a_short_lived_order_despite_a_slow_link_and_a_dead_gateway` | **Weaker:** the gateway stopped 3.5 s earlier. The original case is an expected failure. |
 | `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` | It passes, since polls now discard the late acknowledgements. A leader that starts before the order is a new expected failure. |
 | `end_an_order_in_the_same_way_whatever_the_dealers_answer` | Its unfunded client holds 90% instead of 50%, since that now gets no auction. |
