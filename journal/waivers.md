@@ -80,3 +80,4 @@ Rejected: revoking after two round trips unless the coordinator objects, as befo
 | `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` | It passes, since polls now discard the late acknowledgements. A leader that starts before the order is a new expected failure. |
 | `end_an_order_in_the_same_way_whatever_the_dealers_answer` | Its unfunded client holds 90% instead of 50%, since that now gets no auction. |
 | `cancel_a_restored_order_while_the_gateway_catches_up` | Restored to a cancellation that races a live attempt |
+| `exclude_a_dealer_whose_input_notes_never_existed` | The dealer is excluded after three refused matches instead of four. |

@@ -143,8 +143,7 @@ fn exclude_a_dealer_whose_input_notes_never_existed() {
         check_winner(&mut fixture, &format!("order-{index}"), MILLION, DEALERS[0]);
     }
 
-    let request_count = list_requests(&fixture, DEALERS[1]).len();
-    assert!(request_count <= 4 && fixture.count_refusals() == request_count, "request_count {request_count}");
+    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (3, 3));
 }
 
 #[test]

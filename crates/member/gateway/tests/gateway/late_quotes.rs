@@ -275,7 +275,7 @@ fn trade_with_late_rival(seed: u64, note_count: usize, has_heartbeats: bool) -> 
 }
 
 #[test]
-fn refuse_no_quote_while_a_late_rival_extends_the_auctions() {
+fn refuse_no_quote_while_a_late_rival_delays_the_auctions() {
     for (seed, note_count, has_heartbeats) in
         [(8, 6, false), (2, 6, true), (6, 6, true), (8, 6, true), (8, 1_000, true)]
     {

@@ -295,21 +295,23 @@ fn keep_the_improved_quote_of_a_late_gateway_in_the_auction_after_an_expiry() {
 
 #[test]
 fn keep_the_improved_quote_of_a_gateway_that_is_late_in_every_auction_after_an_expiry() {
-    let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
-    expire_winning_quote(&mut fixture, ["99", "98"]);
+    for delay_ms in [100, 1_500] {
+        let mut fixture = Fixture::with_instruction_nodes(5).fund_members();
+        expire_winning_quote(&mut fixture, ["99", "98"]);
 
-    // Each response is 1.5 s late, so a full auction would have it.
-    let mut queue = VecDeque::new();
-    for elapsed_ms in (0..10_000).step_by(100) {
-        let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
-        fixture.run_for(100);
-        queue.push_back(messages);
-        if elapsed_ms >= 1_500 {
-            release_messages(&mut fixture, &queue.pop_front().unwrap());
+        // Each response is `delay_ms` late, so a full auction would have it.
+        let mut queue = VecDeque::new();
+        for elapsed_ms in (0..10_000).step_by(100) {
+            let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+            fixture.run_for(100);
+            queue.push_back(messages);
+            if elapsed_ms >= delay_ms {
+                release_messages(&mut fixture, &queue.pop_front().unwrap());
+            }
         }
-    }
 
-    check_best_dealer_wins(&mut fixture, "a");
+        check_best_dealer_wins(&mut fixture, "a");
+    }
 }
 
 /// Returns a network with 30 open orders, in which the responses of the gateway of `DEALERS[0]` never arrive.

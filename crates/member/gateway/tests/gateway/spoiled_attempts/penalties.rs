@@ -303,7 +303,7 @@ fn refuse_no_match_of_a_client_that_cancels_while_a_backup_runs_its_auction() {
     let count_refusals = |delay_ms| {
         let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
         fixture.run_for(2_000);
-        // Its late response extends the auction, so the order becomes overdue.
+        // Its late response delays the auction, so the order becomes overdue.
         fixture.simulation.pause_node(get_gateway(DEALERS[0]));
         fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
         fixture.run_for(delay_ms);
