@@ -207,7 +207,7 @@ impl<C: Core> Driver<C> {
             self.lease.wait_until_held().await;
             self.core.set_fenced(self.lease.is_fenced());
             self.core.advance(self.get_time_ms(Instant::now()), &mut self.effects);
-            if let Some((writer, header)) = self.held_header.as_ref().zip(self.core.get_ledger_header()) {
+            if let Some((writer, header)) = self.held_header.as_ref().zip(self.core.get_held_header()) {
                 writer.record_header(header);
             }
             if let Some(fork) = self.effects.outbox.fork {

@@ -38,6 +38,11 @@ pub trait Core {
         None
     }
 
+    /// Returns the highest header on which the core's state depends. It can be above the one that the node shows.
+    fn get_held_header(&self) -> Option<&Header> {
+        self.get_ledger_header()
+    }
+
     /// Returns how much of its lease a gateway needs to send `envelope` to a venue or to the ledger.
     fn get_lease_requirement(_envelope: &Envelope) -> LeaseRequirement
     where

@@ -469,6 +469,10 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         self.core.get_ledger_header()
     }
 
+    fn get_held_header(&self) -> Option<&Header> {
+        self.core.get_held_header()
+    }
+
     fn report_metrics(&self, now_ms: u64, report: &mut Report) {
         let commitment_count = list_market_commitments(self.core.get_configuration()).count();
         report.add_gauge(

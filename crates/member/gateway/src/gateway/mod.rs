@@ -481,6 +481,10 @@ impl Core for GatewayCore {
         self.context.ledger.get_public_header()
     }
 
+    fn get_held_header(&self) -> Option<&vireo_protocol::Header> {
+        self.context.ledger.get_header()
+    }
+
     fn report_metrics(&self, _now_ms: u64, report: &mut vireo_metrics::Report) {
         self.context.metrics.report_metrics(report);
         self.orders.report_metrics(report);
