@@ -22,8 +22,8 @@ has three samples of the certification delay. Under rules 3, the order and the q
 freshness on block timestamps no earlier than the latest timestamp at which both bounds of one of its instructions hold. It kept the bound from the batch's arrival, and the
 estimate for a batch with an order or a quote that has no signed bound. It thus proposes in addition only batches in which some trade is within both signed lifetimes.
 
-This suggests that the estimate is the main cause, although fewer samples had not helped before. **The change is not in the product:** it has had only these two runs, and no unit or fault
-test. `vireo check` found no violation in the run with both changes.
+This suggests that the estimate is the main cause, although fewer samples had not helped before. The change is in the product, after only these two runs.
+`take_a_new_batch_as_fresh_directly_after_a_slowdown` now has signed bounds, and its earlier case, without them, is still expected to fail under rules 2. `vireo check` found no violation in the run with both changes.
 
 **Timeouts from the node's own syncs: dropped.** The slowdown was at least that of a view of five times the shortest of the journal's last three syncs. It gained nothing alone or
 with the signed bound. In one run the timeouts also grew 1.5-fold in view 2, before the fault. That takes six slow views otherwise, so a busy shared disk is enough to loosen the bounds on faulty leaders.

@@ -2,7 +2,7 @@
 //!
 //! A halt stops ledger time, so the ledger would still execute them at prices that are as old as the halt.
 
-use vireo_protocol::Header;
+use vireo_protocol::{Header, Instruction};
 
 use crate::{IDLE_BLOCK_INTERVAL_MS, Slowdown};
 
@@ -74,7 +74,22 @@ impl LedgerClock {
     }
 }
 
+/// Returns the last block timestamp at which execution can accept one of `instructions`, or `None` if an order or a
+/// quote has no signed bound on wall time.
+pub(super) fn find_signed_bound_ms(instructions: &[Instruction]) -> Option<u64> {
+    instructions.iter().try_fold(0, |bound_ms: u64, Instruction { trade, .. }| {
+        let order_bound_ms = trade.order.body.date_bound?.max_wall_time_ms;
+        Some(bound_ms.max(order_bound_ms.min(trade.quote.body.max_wall_time_ms?)))
+    })
+}
+
 impl Freshness {
+    /// The estimate from block timestamps is too early directly after a slowdown, and a signed bound is exact.
+    pub fn extend_to(self, signed_bound_ms: Option<u64>) -> Self {
+        let signed_end_ms = signed_bound_ms.map_or(0, |bound_ms| bound_ms.saturating_add(1));
+        Self { wall_end_ms: self.wall_end_ms.max(signed_end_ms), ..self }
+    }
+
     pub fn has_ended(self, now_ms: u64, wall_time_ms: u64) -> bool {
         now_ms >= self.local_end_ms || wall_time_ms >= self.wall_end_ms
     }
@@ -82,7 +97,11 @@ impl Freshness {
 
 #[cfg(test)]
 mod tests {
+    use vireo_ledger_rules::testing::{BOND_ASSET, CASH_ASSET, SubmissionBuilder};
+    use vireo_protocol::{DateBound, Mode};
+
     use super::*;
+    use crate::{mempool::Mempool, test_support::create_genesis};
 
     #[test]
     fn discount_a_steady_certification_delay_but_not_a_halt() {
@@ -104,20 +123,54 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "a new batch is stale")]
-    fn take_a_new_batch_as_fresh_directly_after_a_slowdown() {
-        let mut clock = LedgerClock::default();
-        clock.set_slowdown(Slowdown::from_view_ms(3_500));
+    /// Returns the freshness of a batch that arrives while blocks are certified 7 s after their timestamps, the last at
+    /// 57,000 ms. Each trade has the `max_wall_time_ms` of its order and of its quote.
+    fn start_freshness_after_a_slowdown(bounds_ms: &[(Option<u64>, Option<u64>)]) -> Freshness {
+        let mut mempool = Mempool::new(0, 1, 0);
+        mempool.ledger_clock.set_slowdown(Slowdown::from_view_ms(3_500));
         for wall_time_ms in [43_000, 46_500, 50_000] {
             let header = Header { ledger_time_ms: 1_000, wall_time_ms, ..Header::default() };
-            clock.record_certified(wall_time_ms + 7_000, &[header]);
+            mempool.ledger_clock.record_certified(wall_time_ms + 7_000, &[header]);
         }
+        let mut builder = SubmissionBuilder::new(create_genesis(), 0);
+        builder.expiry_ms = 8_000;
+        let owner = builder.create_account();
+        let [cash, bonds] = [CASH_ASSET, BOND_ASSET].map(|asset| builder.create_deposit(owner, asset, 1).1);
+        let trades = Vec::from_iter(bounds_ms.iter().map(|&(order_bound_ms, quote_bound_ms)| {
+            let mut trade = builder.create_trade(&cash, &bonds);
+            trade.order.body.date_bound =
+                order_bound_ms.map(|max_wall_time_ms| DateBound { max_change_count: 0, max_wall_time_ms });
+            trade.quote.body.max_wall_time_ms = quote_bound_ms;
+            trade
+        }));
+        mempool.start_freshness(0, &builder.create_batch(0, &trades, Mode::Optimistic)).unwrap()
+    }
 
-        assert!(
-            !clock.start_freshness(0, 8_000).has_ended(1_000, 58_000),
-            "a new batch is stale after 1000 ms"
-        );
+    #[test]
+    fn take_a_new_batch_as_fresh_directly_after_a_slowdown() {
+        let bounds_ms = [(Some(67_000), Some(62_000)), (Some(60_000), Some(65_000))];
+
+        let freshness = start_freshness_after_a_slowdown(&bounds_ms);
+
+        assert!(!freshness.has_ended(5_000, 62_000), "a batch is stale within its signed bounds");
+        assert!(freshness.has_ended(5_000, 62_001) && freshness.has_ended(7_000, 62_000));
+    }
+
+    #[test]
+    fn keep_the_estimate_if_an_order_or_a_quote_has_no_signed_bound() {
+        let bound_ms = Some(62_000);
+        for bounds_ms in [(None, bound_ms), (bound_ms, None)] {
+            let freshness = start_freshness_after_a_slowdown(&[(bound_ms, bound_ms), bounds_ms]);
+            assert!(!freshness.has_ended(0, 56_999) && freshness.has_ended(0, 57_000), "{bounds_ms:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a new batch is stale")]
+    fn take_a_new_batch_of_rules_2_as_fresh_directly_after_a_slowdown() {
+        let freshness = start_freshness_after_a_slowdown(&[(Some(67_000), None)]);
+
+        assert!(!freshness.has_ended(1_000, 58_000), "a new batch is stale after 1000 ms");
     }
 
     #[test]

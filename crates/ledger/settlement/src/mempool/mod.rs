@@ -267,9 +267,9 @@ impl Mempool {
     }
 
     fn start_freshness(&self, now_ms: u64, submission: &Submission) -> Option<Freshness> {
-        let expiry_ms =
-            find_expiry_ms(submission).filter(|_| matches!(submission, Submission::Instructions(_)))?;
-        Some(self.ledger_clock.start_freshness(now_ms, expiry_ms))
+        let Submission::Instructions(batch) = submission else { return None };
+        let freshness = self.ledger_clock.start_freshness(now_ms, find_expiry_ms(submission)?);
+        Some(freshness.extend_to(freshness::find_signed_bound_ms(&batch.instructions)))
     }
 
     /// Returns whether this node must leave `digest` out of its block with the timestamp `wall_time_ms`.
