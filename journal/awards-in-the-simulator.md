@@ -19,12 +19,22 @@ About 1% of the first 2,600 seeds failed. A change to any message changes a seed
 | 2209 | A lying member reported a restarting dealer at once, which was waived before it quoted in time. | No waiver precedes the quote timeout. |
 | 1489, 2346, 2877, 3458 | The best dealer's notes waited about 2 s for a ledger whose leaders failed, and a short-lived order waived it. | No awarded dealer is waived while blocks are over 1 s apart. |
 | 4968 | A dealer that was wiped in a halt reused notes in flight twice, and was left out of the order. | A refusal for its notes is not attributed to it while blocks are that far apart. |
+| 3176 | A restarted gateway held the notes of a loser that a lying member had awarded, so the true award waited. | A waiting award preempts a restored hold. |
+| 500030, 500078 | The best quote's stated lifetime ended twice, behind a late rival and lying provers or in a halt, and its dealer was left out. | See below. |
+
+## Quotes that expire twice
+
+The simulated dealers at first stated a lifetime only in their first quote for an order, which hid this. With one in every quote, 2 of 400 seeds failed.
+
+Two failed matches left a dealer out once the order lacked the time for three attempts. With the default lifetime of four attempts, that was after the first.
+The reserve is now two attempts, so a third failure still leaves one whole attempt for a rival. If a quote has expired while blocks were late, and no failure is
+attributable to the dealer, the reserve is one attempt. Six failures, or two attributable ones, still leave the dealer out at any time.
+
+Keeping the reserve of three attempts for a dealer with one attributable failure did not fix seed 500030. Three members had each reported the expiry as
+coordinators, which looks like an ignored award. Never counting an expiry in a ledger's delay was not built: on a ledger that stays slow, a short-lived best quote would make the order expire.
 
 ## Limits
 
-A restarted gateway holds the notes of a logged funding until it expires, even if a lying member had awarded a loser. The true award then waits, and its dealer can be left out (seed 3176).
+A wiped gateway can still reuse notes in flight twice while blocks are timely, and its dealer is then left out of that order (seed 1733). A client cannot tell it from a dealer that spends its notes on purpose.
 
-A wiped gateway can still reuse notes in flight twice after the ledger has resumed, and its dealer is then left out of that order (seed 1733).
-
-A dealer whose winning quote expires twice on its way to the ledger is left out of that order, although lying provers or a halt may be the cause (4 of 1,000 seeds). A client
-cannot tell it from a dealer that states a short lifetime on purpose. The simulated dealers therefore state a lifetime only in their first quote for an order.
+A dealer whose quotes keep expiring until the order has only its reserve left loses to a worse quote.

@@ -134,3 +134,9 @@ fn waive_no_awarded_dealer_while_the_ledger_is_delayed() {
 fn keep_the_best_dealer_whose_notes_collide_twice_after_a_lost_disk_and_a_halt() {
     check_report(&run_seed(4_968));
 }
+
+/// The best dealer's quote expires twice, behind a late rival and lying provers or in a halt.
+#[test]
+fn keep_the_best_dealer_whose_quote_expires_twice() {
+    [500_030, 500_078].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}

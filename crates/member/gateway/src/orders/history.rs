@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vireo_crypto::PublicKey;
-use vireo_market::timing::compute_time_budget_ms;
+use vireo_market::timing::{ATTEMPT_MARGIN_MS, compute_time_budget_ms};
 
 /// How many matches of one order a dealer may fail by its own action. After two, a takeover costs no price.
 pub(super) const MAX_FAILED_MATCHES: usize = 2;
@@ -77,6 +77,8 @@ pub(super) struct History {
     pub incomplete_count: u16,
     /// The attempts in which a response or the winning quote has expired.
     pub expired_count: u16,
+    /// Whether a quote has expired while blocks were late.
+    pub has_quote_expired_in_ledger_delay: bool,
     pub invalid_count: u16,
     pub busy_count: u16,
     /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
@@ -110,11 +112,15 @@ impl History {
 
     fn is_left_out(&self, dealer: &PublicKey, conditions: &Conditions) -> bool {
         let (failure_count, attributable_count) = self.count_failed_matches(dealer);
+        // A ledger's delay uses up the order's time, and would have delayed a rival's trade too.
+        let is_deadline_near = if attributable_count == 0 && self.has_quote_expired_in_ledger_delay {
+            conditions.remaining_ms < conditions.quote_timeout_ms + ATTEMPT_MARGIN_MS
+        } else {
+            conditions.is_deadline_near(0)
+        };
         failure_count >= MAX_EXCUSED_MATCHES
             || attributable_count >= MAX_FAILED_MATCHES
-            || (failure_count >= MAX_FAILED_MATCHES
-                && !conditions.was_overloaded
-                && conditions.is_deadline_near(1))
+            || (failure_count >= MAX_FAILED_MATCHES && !conditions.was_overloaded && is_deadline_near)
     }
 
     /// Readmits the dealers that `asked_dealers` lacks for their failed matches. Returns whether there is any, and the

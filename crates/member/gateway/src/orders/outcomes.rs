@@ -287,6 +287,8 @@ impl Progress {
         let is_attributable = cause.is_attributable(conditions);
         for &dealer in order.terms.list_dealers(dealers & !reports.counted_dealers) {
             self.history.record_failed_match(dealer, order.get_authorization().attempt, is_attributable);
+            self.history.has_quote_expired_in_ledger_delay |=
+                cause == FailedMatch::QuoteExpired && conditions.is_ledger_delayed;
             let is_repeated = self.history.count_failed_matches(&dealer).1 > 1;
             actions.extend(is_attributable.then_some(Action::CountFailedMatch { dealer, is_repeated }));
         }

@@ -106,6 +106,8 @@ pub struct Fixture {
     proposed_auctions: ProposedAuctions,
     /// Whether the stand-in for the instruction quorums submits what the decision committees certify.
     pub is_instructing: bool,
+    /// What it has not submitted, each with the time of its certificate.
+    pub withheld_batches: Vec<(u64, BatchDraft)>,
     /// The host clock that a gateway gets at its next start. It converts the time since that start to Unix time.
     pub host_clock: Rc<Cell<HostClock>>,
     api_key: PublicKey,
@@ -268,6 +270,7 @@ impl Fixture {
             auctions: Vec::new(),
             proposed_auctions: ProposedAuctions::default(),
             is_instructing: true,
+            withheld_batches: Vec::new(),
             host_clock,
             api_key,
             calls: BTreeMap::new(),
@@ -548,8 +551,11 @@ impl Fixture {
             mode: if derived.trade.order.body.is_claim_allowed { Mode::Optimistic } else { Mode::Proven },
             derived,
         });
+        let draft = BatchDraft::new(&self.network.configuration, venue, drafts.collect());
         if self.is_instructing {
-            self.submit_batch(BatchDraft::new(&self.network.configuration, venue, drafts.collect()));
+            self.submit_batch(draft);
+        } else {
+            self.withheld_batches.push((self.simulation.get_time_ms(), draft));
         }
         self.auctions.extend(auctions.into_iter().map(|auction| (venue, auction)));
     }

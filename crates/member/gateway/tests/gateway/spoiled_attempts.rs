@@ -1,6 +1,7 @@
 //! A dealer may spoil an order's attempts only while another dealer still has time to trade.
 
 mod best_quote;
+mod delayed_trades;
 mod missing_notes;
 mod penalties;
 mod slow_dealers;

@@ -9,13 +9,12 @@ use std::{
 };
 
 use rand::rngs::ChaCha8Rng;
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::{
     ApiError, Call, ErrorCode, EventBatch, EventCursor, EventKind, EventPoll, GatewayResponse, MemberEvent,
     OrderReport, OrderState, OrderStatus, Reply,
 };
 use vireo_issuer::api::{IssuerError, IssuerReply, IssuerResponse};
-use vireo_market::MemberId;
 use vireo_protocol::{
     Receipt,
     wire::{Channel, Envelope},
@@ -50,8 +49,6 @@ pub struct Application {
     open_orders: BTreeMap<String, PublicKey>,
     /// The members that have sent a call that turns their kill switch off. Each turns it on only once.
     resumed_members: BTreeSet<String>,
-    /// By dealer and order id.
-    first_request_ids: BTreeMap<(MemberId, String), Digest>,
     /// The greatest height of a receipt or a deposit so far.
     pub max_receipt_height: u64,
     /// The least height of any balances, whatever `min_height` the call had.
@@ -71,7 +68,6 @@ impl Application {
             start_ms: 0,
             open_orders: BTreeMap::new(),
             resumed_members: BTreeSet::new(),
-            first_request_ids: BTreeMap::new(),
             max_receipt_height: 0,
             min_balance_height: 0,
             is_quiescent: false,
@@ -330,10 +326,7 @@ impl Application {
                     self.oracle.borrow_mut().record_request(request_id, member.as_str());
                     let call = match planned.get_prices(member.as_str()) {
                         Some(prices) => {
-                            let key = (member.clone(), request.reference.clone());
-                            let is_first =
-                                *self.first_request_ids.entry(key).or_insert(request_id) == request_id;
-                            let lifetime_ms = planned.quote_lifetime_ms.filter(|_| is_first);
+                            let lifetime_ms = planned.quote_lifetime_ms;
                             Call::Quote { member, request_id, prices: prices.clone(), lifetime_ms }
                         }
                         None if planned.silent_dealer == Some(member.as_str()) => continue,

@@ -32,7 +32,7 @@ pub struct PlannedOrder {
     /// Each dealer's prices, best first. A named dealer without prices declines or is silent.
     pub quotes: Quotes,
     pub silent_dealer: Option<&'static str>,
-    /// What each correct dealer states with its first quote. A dealer whose winning quote expires twice is left out.
+    /// What each correct dealer states with each quote.
     pub quote_lifetime_ms: Option<u64>,
     /// The time from the gateway's acknowledgement to the client's cancellation.
     pub cancel_delay_ms: Option<u64>,
