@@ -195,7 +195,7 @@ fn settle_once_when_replayed_twice_on_a_running_network() {
 #[test]
 fn refuse_a_malformed_workload_before_creating_anything() {
     for (file_name, old, new, expected_message) in [
-        ("orders.csv", "900000", "9e5", "orders.csv, line 2, column 7 (quantity): "),
+        ("orders.csv", "900000", "9x5", "orders.csv, line 2, column 7 (quantity): "),
         ("orders.csv", "side", "direction", "orders.csv, line 1, column side: "),
         ("quotes.csv", "limit,1,D1", "limit,1,D7", "quotes.csv, line 7, column 3 (dealer_id): "),
         ("holdings.csv", "900000\n", "0.5\n", "holdings.csv, line 6, column 3 (amount): "),
