@@ -37,6 +37,8 @@ A venue certifies only complete auctions, and the client's signature excuses a m
   after an expiry, or after an unconfirmed wait, goes to all seven members at once.
 - **A probe at the start of every short order was too much.** It now comes as late as the waiver allows, and at least 250 ms after the start, when most auctions have ended.
 - **A probe only for orders near their deadline told the dealers so,** under a quote timeout above 2 s. Its time now depends only on the attempt's expiry, which the request shows anyway.
+- **A silence is up to 1 s longer than the outage,** since it counts from the last heartbeat. Waiving at a silence of T + 3 s gave a worse price after four of four pauses of 4.6 to 4.9 s
+  on real processes (T = 2 s). Such a dealer now has until T + 3 s of the attempt, or until its silence lasts T + 4 s.
 - **A waiver hid ignored awards.** A dealer that was confirmed late was waived at the leader's first report, before five members had reported the award, so it was never counted: four
   of four orders asked it. An awarded dealer is now probed at once, and its budget ends the wait only after five reports.
 - **A last attempt waived an honest winner whose notes waited 2 s for a slow ledger.** An awarded dealer now has until 1.5 s before the attempt's expiry. Never waiving it would let it stop short orders.

@@ -10,9 +10,9 @@ use vireo_crypto::PublicKey;
 use vireo_market::{
     messages::SilentDealer,
     timing::{
-        FREE_WAIT_MS, MAX_WAIT_MS, MIN_SETTLEMENT_MS, PROBE_INTERVAL_MS, REPORT_LIFETIME_MS,
-        SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS, WAIT_BUDGET_MS, WAIT_BUDGET_REFILL_MS,
-        WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS,
+        FREE_WAIT_MS, HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS, MIN_SETTLEMENT_MS, PROBE_INTERVAL_MS,
+        REPORT_LIFETIME_MS, SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS, WAIT_BUDGET_MS,
+        WAIT_BUDGET_REFILL_MS, WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS,
     },
 };
 use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
@@ -22,6 +22,7 @@ use crate::venues::DecisionNode;
 /// What an attempt knows of its wait for one dealer. All times are local.
 #[derive(Clone, Copy)]
 pub(super) struct Wait {
+    pub quote_timeout_ms: u64,
     /// The end of the attempt's quote timeout.
     pub timeout_ms: u64,
     pub expiry_ms: u64,
@@ -168,8 +169,10 @@ impl DealerHealth {
     pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
         let record = self.0.get(dealer)?;
         let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
-        if record.find_silence_ms(now_ms).is_some() {
-            Some(0)
+        if let Some(silence_ms) = record.find_silence_ms(now_ms) {
+            // A silence counts from the last heartbeat, after which the gateway may have run for another interval.
+            let is_outage_long = silence_ms >= wait.quote_timeout_ms + MAX_WAIT_MS + HEARTBEAT_INTERVAL_MS;
+            Some(if is_outage_long { 0 } else { wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS) })
         } else if !wait.is_confirmed || wait.is_halted {
             None
         } else if wait.is_overloaded {
@@ -199,6 +202,7 @@ mod tests {
     const DEALER: PublicKey = PublicKey([1; 32]);
     const RIVAL: PublicKey = PublicKey([2; 32]);
     const WAIT: Wait = Wait {
+        quote_timeout_ms: 1_000,
         timeout_ms: 1_000,
         expiry_ms: 7_000,
         is_confirmed: true,

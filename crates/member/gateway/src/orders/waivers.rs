@@ -99,6 +99,7 @@ impl Progress {
             }
             let is_awarded = awarded_dealers & mask != 0;
             let wait = Wait {
+                quote_timeout_ms: conditions.quote_timeout_ms,
                 timeout_ms,
                 expiry_ms: local_expiry_ms,
                 is_confirmed: reports.confirmed_dealers & mask != 0,

@@ -4,6 +4,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
+use vireo_market::timing::{HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS};
 use vireo_protocol::{Mode, Side, wire::Channel};
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
@@ -103,6 +104,20 @@ fn trade_an_affordable_package_behind_an_unaffordable_one() {
     answer_latest_request(&mut fixture, DEALERS[1], &["100", "1.1"]);
 
     check_best_dealer_wins(&mut fixture, "a");
+}
+
+#[test]
+fn keep_the_best_quote_through_the_longest_pause_at_any_time_between_two_heartbeats() {
+    for offset_ms in (0..HEARTBEAT_INTERVAL_MS).step_by(250) {
+        let mut fixture = Fixture::new_funded(2);
+        fixture.run_for(offset_ms);
+        fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+        fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+        fixture.run_for(fixture.network.market.quote_timeout_ms + MAX_WAIT_MS - 250);
+        fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+
+        assert_eq!(wait_for_winner(&mut fixture, "a").as_deref(), Some(DEALERS[1]), "offset_ms {offset_ms}");
+    }
 }
 
 #[test]
