@@ -30,7 +30,9 @@ pub(crate) enum NumberError {
     Ambiguous,
     #[error("the number's decimal mark differs from that of the other numbers in this file")]
     InconsistentMark,
-    #[error("a spreadsheet writes a number with E+ or E- after rounding it; format the column as a number")]
+    #[error(
+        "a spreadsheet writes the exponent E+ or E- after rounding a number; format the column as a number"
+    )]
     RoundedBySpreadsheet,
 }
 
