@@ -92,6 +92,7 @@ fn decode_every_message_without_a_panic_or_a_second_encoding() {
     fuzz_decoder::<vireo_harness::challenger::ChallengerResponse>();
     fuzz_decoder::<vireo_instruction::KeyGenerationMessage>();
     fuzz_decoder::<vireo_market_sync::MarketMessage>();
+    fuzz_decoder::<vireo_replication::ReplicaMessage>();
     fuzz_decoder::<vireo_runtime::LeaseRequest>();
     fuzz_decoder::<vireo_runtime::LeaseResponse>();
     fuzz_decoder::<vireo_runtime::RegisterRequest>();

@@ -22,6 +22,6 @@ mod streams;
 
 pub use config::{FileSpec, GroupConfig, LogSpec, REPLICA_COUNT, Retention, StartMode, StorageConfig};
 pub use error::StorageError;
-pub use group::{Obstacle, RAFT_DIRECTORY};
+pub use group::{Obstacle, RAFT_DIRECTORY, ReplicaMessage};
 pub use session::{LogWriter, MAX_WRITE_BYTES, Session, StartKind};
 pub use storage::{ReplicaState, Status, Storage};

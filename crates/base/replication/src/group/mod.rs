@@ -41,7 +41,7 @@ use self::{
     store::Store,
     types::{EntryId, Lineage, Types},
 };
-pub use self::{directory::RAFT_DIRECTORY, recovery::Obstacle};
+pub use self::{directory::RAFT_DIRECTORY, messages::ReplicaMessage, recovery::Obstacle};
 use crate::{
     GroupConfig, ReplicaState, StartMode, Status, StorageConfig, StorageError,
     storage::{Context, spawn_thread},
