@@ -68,3 +68,19 @@ All three together, in one replay of a dealer that sells out (`small`, 6,000 ord
 | `keep_asking_a_dealer_whose_collisions_five_settlement_nodes_deny`, `keep_the_best_dealer_if_its_first_quote_precedes_the_split_that_creates_its_notes` | There is no collision query, and a funding uses only notes that are on the ledger. |
 | `tell_only_its_client_whether_the_dealer_spent_the_notes_of_a_refused_trade` | Settlement nodes no longer answer that query. |
 | `limit_a_gateway_that_is_always_late_to_a_fifth_of_the_time`, `charge_the_answers_that_a_paused_member_reads_together_once`, `stop_waiting_for_a_silent_gateway_until_it_responds` | These are the three unit tests of the venue's budgets. |
+
+## Measured on 243 processes
+
+Three alternating replays of the sellout workload, each 30 s at 2,500 orders/s on 32 otherwise idle cores, with a new seed for each pair. The three changes were measured only together.
+
+| | `fabc5773` | `9d710928` |
+| --- | --- | --- |
+| On time | 31.0, 28.2, 31.2% | 93.0, 93.9, 96.8% |
+| Proven trades, p50 | 4.9, 10.2, 6.6 s | 461, 449, 426 ms |
+| Proven trades, p99 | 32.3, 44.6, 40.2 s | 1,164, 1,129, 1,037 ms |
+| CPU a trade | 18.7, 22.8, 21.1 ms | 10.8, 10.7, 10.2 ms |
+| Wrong winners | 2,101, 169, 0 | 0, 0, 0 |
+| Missing trades | 260, 15, 0 | 0, 0, 0 |
+| Orders without the best quote (reference: 0.1018, 0.0997, 0.1002) | 0.184, 0.036, 0.034 | 0.1125, 0.1129, 0.1171 |
+
+The goals of 97% on time and of at most 0.01 above the reference are both missed in all three runs. Neither was traced. The old share is probably low where long delays let proceeds arrive first.
