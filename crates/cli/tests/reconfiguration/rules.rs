@@ -36,12 +36,18 @@ fn start_sandbox_under_rules_2() -> TestNetwork {
     test
 }
 
+/// Repeats the call after a 429, which has no effect. Orders hold their notes while the best dealer's gateway is down,
+/// so a slow restart fills a client's queue.
 fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body: &str) -> Value {
     let gateways = &test.network.get_endpoints().gateways;
     let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == member).unwrap();
-    let (status, body) = call_api(method, &format!("{}{path}", gateway.rest_url), &gateway.token, body);
-    assert_eq!(status, 200, "{path}: {body}");
-    body
+    let (mut status, mut response) = (0, Value::Null);
+    wait_until(|| {
+        (status, response) = call_api(method, &format!("{}{path}", gateway.rest_url), &gateway.token, body);
+        status != 429
+    });
+    assert_eq!(status, 200, "{path}: {response}");
+    response
 }
 
 fn submit_order(test: &TestNetwork, client: &str, index: usize) {
