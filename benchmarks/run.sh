@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one case of docs/performance.md on the full profile, and writes its report to OUTPUT_DIR/CASE.
+# Runs one case of docs/reference/performance.md on the full profile, and writes its report to OUTPUT_DIR/CASE.
 #
 #   benchmarks/run.sh OUTPUT_DIR CASE [BENCH_OPTION ...]
 #
@@ -22,7 +22,7 @@ case $case_name in
     out-of-bond | kill-five | pause-five | challenge-immediately | challenge-in-bursts | challenge-late | \
         slow-@(cpu|link|disk)-@(one|five|venues))
         options=(--rate 2500 --seconds 40 --scenario "$directory/$case_name.toml") ;;
-    *) echo "unknown case $case_name: docs/performance.md and docs/workloads.md list the cases" >&2; exit 2 ;;
+    *) echo "unknown case $case_name: docs/reference/performance.md and docs/contributing/workloads.md list the cases" >&2; exit 2 ;;
 esac
 if [[ -z ${VIREO:-} ]]; then
     cargo build --release --manifest-path "$directory/../Cargo.toml" --package vireo-cli

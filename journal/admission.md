@@ -79,3 +79,22 @@ A queue that never drains becomes the base latency, so a long overload can retur
 - **The gateway's own wait is the tail:** 16 ms at the median and 0.4 to 0.8 s at p99 before an attempt starts. A shorter queue was not tried.
 - **A slow stage still looks like a full one** if every trade of a venue takes longer than the period. Other venues then get the
   orders. If the ledger is the cause, the rate falls. Only the ledger could tell the two apart.
+
+## Above the peak, with dealer windows
+
+Each row is one run of `full` on 32 virtual cores of a Xeon, without LTO, with a window of 3 s, and with refused orders dropped. The host stole at most 2.3%. The peak itself was not searched for.
+
+| Offered | Settled a second | Latency | Repeated work |
+| --- | --- | --- | --- |
+| 7,000/s for 20 s, `avx2` | 4,100 | p50 about 1.0 s from second 4 | 186 auctions at backups, of 78,000 |
+| `sellout` at 7,000/s for 20 s, `avx2` | 5,000 | p50 1.4 s, p99 3.2 s | 528 of 98,000. The reference checker found no wrong winner, but with 29% refused the best dealer hardly sold out. |
+| 7,000/s, then 15,400/s for 13 s with the excess on one currency pair, IFMA, beside other tests | 7,000 | p50 0.4 to 0.8 s, then 0.7 to 2.8 s | 926 of 158,000 |
+| 5,000/s in four simulated sites, one cut off at second 9, IFMA, beside other tests | all, at the best quote | p99 2.5 s, and under 0.9 s from 3 s after the cut | 598 of 136,000 |
+
+Repeats are under 1% of the auctions, so the rate is limited by the cost of a trade. It still oscillates with a period of about 2 s, between half and 1.5 times its mean, since an open auction holds its credit for a quarter
+of a period however long it takes. Counting the open auctions themselves was not tried. A step to 7,000/s had a p99 of 0.6 s in its first second, so one machine shows no late start.
+
+## An overload that had ended
+
+Slow acknowledgements counted as an overload for 30 s, in which no dealer is waived. A pause of the client's gateway sufficed, and its next order then expired beside a dealer that ignored or misfunded its awards.
+For awards, that overload now ends 5 s after its last sign or the last use of credits, as the ledger's does. A missing response is still excused for 30 s, since its request may be in a backlog.

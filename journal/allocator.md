@@ -22,7 +22,7 @@ For each asset, n is the number of requests that are queued or hold notes.
 
 ## Measurements
 
-`cargo run -p vireo-wallet --example simulate_pools` drives the production allocator with Zipf orders from 3,000 clients to 40
+`sellout.md` has four later rules. At `a54f91cc`, the example `simulate_pools` drove the production allocator with Zipf orders from 3,000 clients to 40
 dealers. It assumes 130 ms from a funding to its certificate and 250 ms on the ledger, and has no packages or CPU limit. A split is
 proved at 30,000 outputs a second, as measured (768 outputs in 23 ms). It is seeded, so each figure is one run. A wait is the time
 that notes and shortfalls add to an order. The CPU time is from a development build on a loaded machine.

@@ -4,7 +4,7 @@
 
 Model reviewers found that an expired quote won again and again, that quotes and orders on notes which never existed cost nothing, that a quote
 reported as lost traded at a second venue, and that a client could bisect a dealer's exact holding in 82 orders. Eighteen tests on the production
-cores reproduced these and related cases before the change. [Auctions](../docs/auctions.md) describes the result. The rejected options below were
+cores reproduced these and related cases before the change. [Auctions](../docs/concepts/auctions.md) describes the result. The rejected options below were
 reasoned through, not built.
 
 ## Checking that notes exist

@@ -27,8 +27,12 @@ About 1% of the first 2,600 seeds failed. A change to any message changes a seed
 The simulated dealers at first stated a lifetime only in their first quote for an order, which hid this. With one in every quote, 2 of 400 seeds failed.
 
 Two failed matches left a dealer out once the order lacked the time for three attempts. With the default lifetime of four attempts, that was after the first.
-The reserve is now two attempts, so a third failure still leaves one whole attempt for a rival. If a quote has expired while blocks were late, and no failure is
-attributable to the dealer, the reserve is one attempt. Six failures, or two attributable ones, still leave the dealer out at any time.
+The reserve is now two attempts, so a third failure still leaves one whole attempt for a rival. If a quote has expired while blocks were late, or a halt has interrupted an attempt with
+an excused failure, the reserve is one attempt. Six failures, or two attributable ones, still leave the dealer out at any time.
+
+That holds beside one attributable failure too, which a correct dealer gets for a second response after a lost disk (seed 900554), and got for an award in a halt's first 3 s (900529 and 901789).
+A dishonest dealer gains no time from this, since it could cause excused failures only. In seed 902230 an order expires instead: after a halt of 13 s its client
+assumes an overload, so a dealer that misfunds its awards stays in it, and the rivals' quotes end before the last attempt's waiver.
 
 Keeping the reserve of three attempts for a dealer with one attributable failure did not fix seed 500030. Three members had each reported the expiry as
 coordinators, which looks like an ignored award. Never counting an expiry in a ledger's delay was not built: on a ledger that stays slow, a short-lived best quote would make the order expire.

@@ -83,4 +83,20 @@ Three alternating replays of the sellout workload, each 30 s at 2,500 orders/s o
 | Missing trades | 260, 15, 0 | 0, 0, 0 |
 | Orders without the best quote (reference: 0.1018, 0.0997, 0.1002) | 0.184, 0.036, 0.034 | 0.1125, 0.1129, 0.1171 |
 
-The goals of 97% on time and of at most 0.01 above the reference are both missed in all three runs. Neither was traced. The old share is probably low where long delays let proceeds arrive first.
+The goals of 97% on time and of at most 0.01 above the reference are both missed in all three runs. The old share is probably low where long delays let proceeds arrive first.
+
+The excess over the reference counts orders, and is no unused funding. In one later replay on `small` at 2,000 orders/s, on a loaded machine, 17.0% missed the best quote against the reference's 12.9%.
+Debiting each trade 100 ms after its order, the dealer's holding covered 2 of those 6,792 orders, and with 300 ms 144. It delivered 3.6% more dollars than in the reference, in 12.5% fewer trades.
+The likely cause is that a large award waits for a certificate, and takes proceeds that arrive meanwhile, where the reference refuses it at once and serves several small ones. Shifting the reference's orders by up to 500 ms moves its share by only 0.004.
+
+With ample funds, awards cost a little. These are three alternating replays of the sample workload, 40 s at 2,500 orders/s, with AVX2 only. Both checkers passed each.
+The first run of `fabc5773` had 5.5% of stolen CPU, and is no timing result.
+
+| | `fabc5773` | `026da912` |
+| --- | --- | --- |
+| On time | 96.78, 99.95, 99.96% | 99.98, 99.99, 99.97% |
+| Proven trades, p50 | 500, 375, 390 ms | 428, 414, 420 ms |
+| Proven trades, p99 | 1,098, 583, 594 ms | 667, 620, 640 ms |
+| Claims net of the window, p50 | 598, 447, 477 ms | 519, 491, 499 ms |
+| Claims net of the window, p99 | 1,267, 655, 676 ms | 757, 704, 743 ms |
+| CPU a trade | 10.33, 10.26, 10.33 ms | 10.48, 10.53, 10.46 ms |

@@ -11,7 +11,7 @@ masks each response with a constant-time multiplication, at 0.5 to 0.9 ms a trad
 | --- | --- | --- |
 | `lookup` | 4,384; 10,368; 40,256; 191,552 | Kept, since stored networks use it. |
 | Rows of bits, one trade a row (a prototype) | 15,936; 16,192; 17,152; 22,016 | Longer than `lookup` below 9 trades, which is every batch of a quiet network. |
-| Rows of bits, about `√values / 4` values a row | 4,160; 6,912; 10,816; 22,144 | Chosen, as `bits`. [The specification](../docs/proofs.md#the-bit-argument) has the layout. |
+| Rows of bits, about `√values / 4` values a row | 4,160; 6,912; 10,816; 22,144 | Chosen, as `bits`. [The specification](../docs/reference/proofs.md#the-bit-argument) has the layout. |
 
 A narrow row cannot hold a whole trade, so each product has four columns with its factors as whole numbers, tied to the same commitments.
 

@@ -2,7 +2,7 @@
 
 **Found by** a model's audit of the checker's exemptions.
 
-**Cause and fix.** Each row passed the check, and is now a violation. [The rules](../docs/promises.md#checking-a-run) list what is still excused.
+**Cause and fix.** Each row passed the check, and is now a violation. [The rules](../docs/contributing/README.md#the-history-checker) list what is still excused.
 
 | History | Why it passed | Test |
 | --- | --- | --- |

@@ -7,7 +7,7 @@
 **Cause.** The checker compared only recorded quotes. It counted failures without reading their quotes, ignored unfinished orders,
 and made a damaged log a remark. Any slow node excused a better quote, and any gateway's lost disk a changed failure.
 
-**Fix.** Each of these is a violation, unless a fault reached that order ([the rules](../docs/promises.md#checking-a-run)). The replay
+**Fix.** Each of these is a violation, unless a fault reached that order ([the rules](../docs/contributing/README.md#the-history-checker)). The replay
 also records a request whose answer is pending at its end, which would otherwise look unasked. The sold-out run of `47127f6` now has
 16 violations in 40 orders, and its control has none.
 

@@ -17,10 +17,13 @@ A price's lifetime still counts from the estimate, which shortened it by up to 2
 Every other process sees the same messages for those 10 s. So a rule that trades sooner in the first run trades at a worse price in the second, which `keep_the_best_quote_of_a_running_gateway_that_is_later_than_the_longest_extension` forbids.
 The budget of 60 s bounds the delay. The same argument holds for [two late dealers](bug-two-late-dealers-stopped-orders.md).
 
-**Open: a lying leader can feign an overload.** It answers polls at once, so that it stays leader, and raises the delay of its other acknowledgements along with the gateway's timeout. Orders that name such a gateway then expire, and no other order is affected.
-A correct leader that is short of CPU for its rounds, while the other members idle, shows the gateway slow acknowledgements of one member too. Ignoring those would let the auctions of a starved machine close without late gateways again, so it was not built.
+**Partly fixed: a lying leader can feign an overload.** It answered polls at once, so that it stayed leader, and raised the delay of its other acknowledgements along with the gateway's timeout. Orders that name such a gateway then expired, and no other order was affected.
+A correct leader that is short of CPU for its rounds, while the other members idle, shows the gateway slow acknowledgements of one member too. Ignoring those would let the auctions of a starved machine close without late gateways again, so the median answer to a poll, which two members cannot move, is not enough.
+But a correct leader queues polls behind rounds. So a missing response is now excused only if, within the same 30 s, a poll also waited 100 ms for the leader or for the median answer. With a delay of 450 ms the order
+trades in 16 of 16 seeds; without the rule, seed 7 fails. Failed matches and unfunded awards are excused as before, since a slow leader alone can cause them. No real overload was run with this rule.
+A leader that also delays a poll still feigns an overload for 30 s, but is replaced and suspended.
 
 **Cost.** None was measured. A gateway without blocks now shows its dealer price requests that it used to decline.
 
 **Tests.** In `late_quotes.rs`: `keep_the_best_quote_of_a_gateway_that_lacks_its_lease_for_two_auctions`, which the failed attempt breaks, and `decline_no_price_request_at_a_gateway_that_is_cut_off_from_the_ledger`.
-`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds`, `trade_in_the_first_auction_beside_a_gateway_that_never_regains_its_lease` and `trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements` are expected to fail.
+`trade_in_the_first_auction_beside_a_running_gateway_that_never_responds`, `trade_in_the_first_auction_beside_a_gateway_that_never_regains_its_lease` and `trade_beside_a_gateway_that_never_responds_although_one_leader_also_delays_a_poll` are expected to fail.

@@ -65,6 +65,9 @@ If a later disk's copy exists too, their order is unknown, and the gateway turns
   (`gateway::copy_old_pages_at_once_to_a_node_that_loses_them_after_the_gateway_has_started`).
 - A copy never replaces an outcome that the disk has, which an
   independent model tester showed it did at first (`gateway::keep_a_known_failure_that_an_older_disk_has_failed_again`).
+- A gateway expired its open orders after any 8 s without a write in which over five nodes lost their copies, so after every slow recovery of the committee: 13 of 400 orders settled.
+  Running that test alone only hid it. Another process reports no final failure for a lease of *ledger* time after its start, and a halt stops that time, so the gap is now measured on it
+  (`gateway::continue_the_orders_of_a_long_halt_in_which_ten_nodes_have_lost_their_disks`). A gateway that misses more of a running ledger cannot tell that from a standby's lost failures.
 
 ## Tests
 

@@ -12,6 +12,6 @@
 | Its kill switch was on, or went on within 0.1 s of the order | 30 |
 | It answered after the quote timeout | 11 |
 
-A client [gets the quotes that it could have traded on](../docs/auctions.md#what-a-client-is-told), so every list was true. Runs with faults were not compared.
+A client [gets the quotes that it could have traded on](../docs/concepts/auctions.md#what-a-client-is-told), so every list was true. Runs with faults were not compared.
 
 **Cost.** None, since nothing changed. There is no new test.

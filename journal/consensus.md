@@ -105,8 +105,8 @@ A node with an empty disk can apply every certified block, or import a peer's ch
 certified `state_root` and `set_digest`. Applying blocks costs about 50 µs a trade, so a day of 400,000 trades takes
 about 20 s of CPU and a year well over an hour. A snapshot's cost grows only with notes and nullifiers, but the node then
 never holds the earlier receipts, and five such nodes would weaken the promise that an acknowledged receipt survives five
-more crashes. Replay is therefore the default, and `start_from_snapshot` is the operator's choice for a new node.
-The node has since learned to backfill old blocks behind a snapshot (`history.md`). The import was not timed.
+more crashes. Replay was therefore the default, until the node learned to backfill old blocks behind a snapshot
+(`history.md`, `snapshot-start.md`).
 
 ## Wall time
 

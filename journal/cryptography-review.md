@@ -15,7 +15,7 @@ forged inputs to our own verifiers. It found no way to mint, to spend another's 
 | 3 | medium | Order revealed relative amounts. Inputs were listed as selected: largest first, dust last. A split listed its exact notes first, then its spares, or its change last. | `Funding` sorts notes by public fields, and `create_payment` shuffles each payout. Every builder goes through these two. | `prover/tests/privacy.rs` |
 | 4 | medium | An X25519 key of small order in the market file, such as a placeholder of zeros, made the shared secret zero. Any settlement node could then decrypt every payout to that member. | A market with such a key is refused, for members and issuers. | `privacy.rs`, `small_order.rs` |
 | 5 | medium | Once a signer that refuses may be asked again without a timeout, a faulty one could refuse, send new commitments and be chosen for every attempt. | Within a session, signers that have refused less come first. | `pass_over_peers_that_refuse_and_pose_as_ready_again` |
-| 6 | low | The proof's tests all used the prover's own constraint code, so an error common to both sides would have passed. | A second verifier, written from `docs/proofs.md` on another field implementation, checks each equation separately. | `lookup_specification.rs` |
+| 6 | low | The proof's tests all used the prover's own constraint code, so an error common to both sides would have passed. | A second verifier, written from `docs/reference/proofs.md` on another field implementation, checks each equation separately. | `lookup_specification.rs` |
 | 7 | low | The documents said that every voter verifies every proof. | Corrected, with the argument below. | `verify_what_ten_nodes_announce_and_propose_however_often` |
 
 Findings 1 and 2 follow from reading and from unit tests of the mempool. Neither was run against a network.

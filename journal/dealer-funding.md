@@ -28,6 +28,16 @@ These rules differ from the first design.
 The log holds the signed messages, with the request. Logging only their content would allow signing during the sync, but signing a round takes far less than
 its sync, and a restart would depend on signing again to the same bytes.
 
+## Notes in flight after a lost disk
+
+No node can tell a gateway which notes its lost process has funded, and two refusals leave a dealer out of an order.
+
+| Option | Result |
+| --- | --- |
+| Fund nothing for one attempt lifetime after a start | Not built. An outdated log cannot be detected, so each restart would cost 7 s, and short orders their best quote. |
+| Allow a third refusal | Not built. Three trades in flight need four, and each is a free option for a modified dealer. |
+| After the first refusal, replace an asset's notes before its next award | Built. It costs nothing without a refusal. The payment can void a trade that is still in flight, whose order is then repeated once. |
+
 ## Dropped and changed tests
 
 | Test | Reason |

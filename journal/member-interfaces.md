@@ -157,7 +157,7 @@ That is one run of each, eight minutes apart, with other changes between the two
 **Wrong guess: time the builder on receipts in memory.** That left out the largest cost. A day has 288,000 blocks, so
 almost every trade brings its own certificate of 11 signatures, which are over half of the command's 73 s of CPU.
 
-A real network needs that day to produce those blocks. `scripts/bench-statement.sh` therefore generates 400,000 claims
+A real network needs that day to produce those blocks. `scripts/bench-statement.sh`, now `bench-history.sh`, therefore generates 400,000 claims
 in 288,228 blocks into one production store, serves it from 16 TLS endpoints, and times the real `vireo statement`:
 download, verification, opening, reconciliation and 450 MB of files.
 

@@ -24,7 +24,7 @@ every link, anchor, test name, metric and source path in the docs exists.
 
 | finding | fix |
 | --- | --- |
-| The ceremony needs `instruments.csv`, and no page gave its columns. Nor did any describe a workload or `scenario.toml`. | `docs/workloads.md` |
+| The ceremony needs `instruments.csv`, and no page gave its columns. Nor did any describe a workload or `scenario.toml`. | `docs/contributing/workloads.md` |
 | The README installed from a placeholder URL, with a long compiler flag, although its reader has a clone. | `cargo install --locked --path crates/cli`, which applies the repository's flag. |
 | Tests that skipped a check for lack of reference data printed a message, but nextest hides a passing test's output. | It shows theirs at the end. |
 | The FIX example used order id `A1`, which the member guide had used on the same sandbox, so it was rejected. | `F1` |
@@ -33,5 +33,5 @@ every link, anchor, test name, metric and source path in the docs exists.
 | `vireo workload generate DIR` writes 2,500 orders a second, which the next command in the table cannot replay on a small machine. | The example is small, and the page states the default. |
 | The README's sandbox, with all its keys, showed up as untracked files. | Ignored, with the guide's `venv`. |
 | `call_api` left the prompt on the line of the response. | It ends the line. |
-| No page said what stays compatible between releases. | `docs/formats.md` |
+| No page said what stays compatible between releases. | `docs/reference/formats.md` |
 | There was no licence file, in the repository or in the package. | Added to both. |

@@ -8,7 +8,7 @@ overloaded run had 257 of them and a backlog of 30 s. Heartbeats took 420 messag
 
 ## Design
 
-`docs/protocol.md` has the rules. The reasons:
+`docs/reference/protocol.md` has the rules. The reasons:
 
 - **A term is the third highest vote.** Three members suffice to sign, so three must suffice to elect, and two liars cannot.
 - **Terms only advance.** With expiring suspicions, a slow member would lead again at each expiry.

@@ -41,3 +41,17 @@ With the machine overloaded, an independent checker reported 39 of 800 claims as
 a deadline counts from the accepting block's timestamp. The client sees that block one consensus latency later, and sees the
 settling block after another, possibly shorter, latency. The checker allows 250 ms between the two. Deriving `accepted_ms`
 from the header would hide a real loss of time for challengers, so the replay reports what it observed.
+
+## Steps that follow the CPU pressure
+
+A connection thread slept until 3 ms after the start of each step, whatever the load. An order passes those threads four times, so that added to the latency of an idle
+machine. The thread now blocks on its sockets without pressure, and its steps grow to 8 ms at full pressure. A replay without a history no longer builds the records either.
+
+One run each of 9 s, with the same nodes (`e5ee161a`, profile `2x40x16`) and only the driver exchanged. Tests and another network ran beside them, so **none is a timing result.**
+
+| rate | driver | its CPU, ms a trade | p50 proven / claim, ms |
+| --- | --- | --- | --- |
+| 100/s | fixed steps; by pressure | 1.74; 1.57 | 87 / 142; 61 / 90 |
+| 2,500/s | the same | 0.231; 0.203 | 213 / 288; 260 / 348 |
+
+The steps can explain at most about 10 ms of those differences in latency. What remains of the driver's CPU time is a flat profile: no symbol but `malloc` and `memmove` has over 2%.

@@ -51,3 +51,43 @@ None of these was measured alone.
 - The batch interval was 100 ms. It is now five times the latency of the coordinator's own verification, or 50 ms for each 300 auctions/s if that is more, from 50 to 150 ms. Requests and note checks scale with it. Twice the time to a signature was tried first, but distance raises that as much as load, and at 7,000/s on one machine the log threads' switches suggested that it stayed at 50 ms. The final rule has not been profiled. Starting a batch whenever the last one ends had [doubled the CPU](decision-certificates.md).
 - Ranking signers by smoothed latency was rejected. The senders of a dealer's loss reports would change with other members' batches. The order changes only when a signer is an outlier.
 - A signer no longer tracks a complete auction that matches, and a coordinator forgets it at its certificate.
+
+## Intervals from CPU pressure
+
+The rate-based batch interval above is gone. It made a batch wait up to 150 ms on idle machines, and requests up to 60 ms. Every interval now runs from almost nothing to its maximum with the machine's pressure
+(`decision/src/pacing.rs`). This was not measured apart from the same change in the ledger and the gateways.
+
+A venue's machine knows nothing of the ledger's or the dealers'. At first a full load counted as 25% pressure, and twelve lightly loaded venues on separate machines made 500 batches a second of 9 trades.
+The load now counts in full up to 30%. That change has not been measured.
+
+A dealer's gateway sent 84 heartbeats a second, and now sends 14 to the first two venues and 17.5 to ten idle ones. At 100/s the segments from dealers to decision nodes fell from 41 to 27 a trade. Reports of wins went from
+every 100 ms to every 250 ms. They cannot be sent by fewer signers, since three of five must arrive.
+
+## Hops between sites
+
+A prover now shares its coordinator's site, which saves one hop, and notes are read at the node that first answers an empty query. A race of real lookups was rejected: it would show all nodes the notes, and let a fast liar win each time.
+
+Choosing the nearest signers was not built. With four equidistant sites, 5 of 7 and 3 of 7 both need another site whoever signs, and outliers are already passed over. An award cannot overlap the check of the notes, since a client without
+funds would then hold a dealer's notes.
+
+## Leaders that were blamed for others' delays
+
+After the loss of a site at 5,000/s, each order had 2.1 auctions and was proposed 5 to 10 times, for 12 s. A returning dealer answers the leader and a backup at once. The backup has four auctions and finishes first, the leader is suspended,
+and its whole backlog moves. A leader that has reported the wait and is concluding other such auctions is now excused, for at most 3 s in 30. On virtual time, 120 orders waited 3.6 s for a dealer:
+
+| Orders that moved, four seeds | |
+| --- | --- |
+| Before | 34, 64, 0, 39 |
+| With the excuse | 31, 0, 0, 29 |
+| Also ignoring a second backup's certificate from the same race | 0, 0, 0, 0 |
+
+On a saturated machine the first guess was that overload adds venues. It did not: four were in use. Instead polls and backups spread the gateways over three to seven leaders a venue, all seven members verified, and one backup's auction
+made a whole batch be verified again. Between 60 and 80% pressure, polls now tolerate up to 400 ms more, a coordinator that still reports matches keeps its orders 2 s longer, and a batch goes to further signers 500 ms later. A faulty leader
+costs that much more there.
+
+| 5,000/s offered to 20 cores with AVX2, one run each | Other load | Sustained | ms a trade | Decision and instruction | p50 of a claim |
+| --- | --- | --- | --- | --- | --- |
+| Before | 5.6 cores, 7% stolen | 1,178/s | 14.9 | 4.5 | 3.6 s |
+| After | 4.3 cores | 2,424/s | 8.1 | 1.9 | 1.3 s |
+
+Neither is a timing result. Afterwards each venue had one leader for over 95% of its auctions, and 70% of the decision nodes' time was verification.

@@ -39,6 +39,8 @@ since a vote promises that it is synced and any node may have to file its pack.
 
 ## Pacing
 
+[Pacing by CPU pressure](settlement-pacing.md) has replaced this and the next section.
+
 Fixed intervals of 70 and 100 ms were too long for an idle machine and too short for a full one. The interval is now four times the stage's
 recent duration, including its wait for a core. For blocks that is local execution. The time to a certificate would have slowed distant sites for nothing.
 

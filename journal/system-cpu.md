@@ -4,7 +4,7 @@
 collapsed at 2,500/s (0.6% on time, 17 ms). Thirty-two cores allow 12.8 ms at 2,500/s and 6.4 ms at 5,000/s.
 
 Unless stated, each figure is one run of about 20 s with a short challenge window, on a machine that builds shared. They
-guided choices; they are not before-and-after claims. `docs/performance.md` has the current figures.
+guided choices; they are not before-and-after claims. `docs/reference/performance.md` has the current figures.
 
 | change | result | kept |
 | --- | --- | --- |

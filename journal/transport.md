@@ -47,8 +47,36 @@ A small message costs one wake-up of its receiver, which varied from 19 to 51 µ
 25 of them cost up to 1.3 ms a trade, and in bursts of 16 they cost 0.1 ms. Proofs cost about 0.1 ms a trade. Further
 gains therefore lie in fewer wake-ups, not in fewer copies.
 
-rustls reads 4 KB at a time, so a large message takes many `recvfrom` calls. A read buffer would remove them, but costs
-memory on every idle connection and can save only a part of that 0.1 ms, so there is none.
+## The cost inside a network
+
+A message cost three times its benchmark figure inside `full`. The profile is flat. A trivial function such as libc's `clock_gettime` takes 0.3 µs for each
+wake-up, so most of the cost is the first touch of each page and cache line after another process has had the core. The remedy is to touch less.
+
+One task used to serve a connection. Each message made it poll a cancellation token, a close channel, the outbound queue, the socket and the search for a successor.
+
+| change | what a message no longer touches |
+| --- | --- |
+| A reader, a writer and a supervising task for each connection | The token, the close channel, the other direction and the search |
+| One read buffer for a thread, which a connection holds only while bytes are unread | 32 KiB for each of 25,000 sockets |
+| One lock for a peer's inbound budget | Two semaphores |
+| `send` for a single TLS record | The kernel's file layer |
+
+They were measured together, on `4x12x4` at 600/s, without link-time optimization and beside 25 cores of other work, in one run each.
+
+| | before | after |
+| --- | --- | --- |
+| Time under the transport's functions, µs a TCP segment | 12.8 | 10.0 |
+| All of tokio, rustls and the transport, µs a TCP segment | 34.0 | 30.2 |
+| Whole network, ms a trade | 13.16 | 13.17, with 5% more segments |
+
+The gain is about 1.5% of a trade, which is below the noise of a whole run. The estimate had been 4%. Sending fewer messages gains far more.
+
+| option | result |
+| --- | --- |
+| One task with its own `epoll` for all connections | Not built. Tokio's tasks and readiness take about 1.3 µs for a read or a write, and the nested `epoll_wait` would take 1.5 µs for each wake-up. |
+| The executable's code in 2 MiB pages, by linker alignment and `MADV_COLLAPSE` | 1.5 to 3% in two pairs of runs, relative to curve arithmetic. It adds 16 MB to each resident size, a third of an instruction node's, and needs `unsafe`. |
+| A record layer of our own on the keys of rustls, with one copy instead of three | Not built. It would replace a maintained implementation of TLS. |
+| Moving a gateway's sockets to a second thread when its core's thread is busy | Not built. A socket cannot leave its runtime, and below 20,000/s no core's thread is the limit. `worker_thread_count` still decides. |
 
 ## Partitions
 

@@ -30,4 +30,6 @@ Both were resumed with `vireo network up` of `ca144956`. Every old claim that wa
 
 The genesis file and the total of bonds were unchanged. The busiest client had 57 and 60 orders that did not trade, and each ended as a final failure.
 
+The fixture `network-5b38156.tar.zst` now keeps such a network, with an open challenge, a cursor and a gateway's backup.
+
 Nothing failed. The rate was low and the load average reached 345, so the runs say nothing about latency or about the time to migrate a large store.

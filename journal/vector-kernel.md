@@ -5,7 +5,7 @@ of a point is one exponentiation. The library vectorizes only within one point, 
 spent 0.35 cores on page faults of temporary buffers.
 
 **Decision.** `vireo-kernel` computes independent points in the lanes of a vector, and `vireo-crypto` calls it behind its batch functions.
-The libraries remain as the backend `library`, which `vireo audit` and `vireo check` use. [docs/kernel.md](../docs/kernel.md) has the methods.
+The libraries remain as the backend `library`, which `vireo audit` and `vireo check` use. [docs/reference/proofs.md](../docs/reference/proofs.md) has the methods.
 
 ## Unit costs
 
@@ -73,7 +73,7 @@ full network at 6,000 trades/s with that version, the kernel's curve arithmetic 
 
 Hiding the constant 19 instead of its products was a wrong guess: the compiler then emulated a 64-bit multiplication, in 8 instructions each.
 
-These were estimated and not built:
+These were estimated and not built then. [A later entry](cryptography-without-ifma.md) built the second and the fourth, which gained more than estimated.
 
 | option | why not |
 | --- | --- |

@@ -39,12 +39,15 @@ A venue certifies only complete auctions, and the client's signature excuses a m
 - **A probe only for orders near their deadline told the dealers so,** under a quote timeout above 2 s. Its time now depends only on the attempt's expiry, which the request shows anyway.
 - **A silence is up to 1 s longer than the outage,** since it counts from the last heartbeat. Waiving at a silence of T + 3 s gave a worse price after four of four pauses of 4.6 to 4.9 s
   on real processes (T = 2 s). Such a dealer now has until T + 3 s of the attempt, or until its silence lasts T + 4 s.
+- **A pause of T + 3.5 s still costs the best quote.** Repeating an attempt whose dealer's gateway was running at its start closed that case, but made the first orders of each real outage
+  take 5.6 s instead of under 4.5 (T = 1 s), and failed six tests. `wait_only_once_for_a_silent_gateway` requires a trade by T + 3.5 s on the same messages, so no rule passes both. It was dropped.
 - **A waiver hid ignored awards.** A dealer that was confirmed late was waived at the leader's first report, before five members had reported the award, so it was never counted: four
   of four orders asked it. An awarded dealer is now probed at once, and its budget ends the wait only after five reports.
 - **A last attempt waived an honest winner whose notes waited 2 s for a slow ledger.** An awarded dealer now has until 1.5 s before the attempt's expiry. Never waiving it would let it stop short orders.
 - **A past overload excuses a missing response for 30 s, but an unfunded award only while orders need credits.** With 30 s for both, a dealer that ignored awards made orders expire after each halt.
   With the short time for both, a gateway that still had a backlog lost its best quote.
 - **An award can expire before a backup repeats it.** That counts once three members have reported both the award and the expiry, or three successive leaders the expiry.
+  That also counted an honest dealer whose award a late rival had left only 500 ms. Such an award now counts only within its order, unless the coordinator reports it twice.
 - **Counting every shortfall excluded an honest dealer.** One that can fill one of two simultaneous orders gains a debt of 4 and loses 1 in each round, and reaches the limit in seven.
   A shortfall no longer counts within 2 s of the dealer's delivery of that asset to the same gateway. With four trades in 2 s, a dealer already had that freedom.
 - **An expired match counts only within its order.** A rival or a leader can cause it, so it takes six to leave the dealer out, or two near the deadline. Two lying leaders would otherwise remove the best quote.
@@ -57,8 +60,8 @@ Rejected: revoking after two round trips unless the coordinator objects, as befo
 
 - **The shortest lifetime gets one attempt.** It is T + 2 s, and an attempt needs T + 1 s. Collisions no longer end it, but a wait for notes or one slow block does. The status shows the last phase.
 - **An order holds whole notes.** Splitting one note for each order would show unfilled orders on the ledger, or cost a payment for each purchase.
-- **A leader can feign an overload** by delaying its acknowledgements, and orders beside an unresponsive gateway then expire until that dealer's budget is spent. The median answer to a poll
-  cannot be feigned, but whether it shows every real overload has not been measured, and a missed one costs the best price.
+- **A leader can feign an overload** for 30 s by delaying its acknowledgements and a poll, and orders beside an unresponsive gateway then expire. Delaying the poll gets it replaced, unless
+  the gateway's machine is saturated. Before [polls had to confirm an overload](bug-fenced-gateway-delayed-orders.md), it could answer them at once and remain the leader.
 - **A repeat shows that time remains,** unless no order is ever repeated.
 
 ## Tests that changed

@@ -4,6 +4,7 @@
 #   scenarios/run.sh scenarios/kill-all.toml ...     (default: every scenario in scenarios/)
 #
 # A scenario's "# workload:" line holds its options for `vireo workload generate`. The files of a failed run are kept.
+# An optional "# reference checker:" line holds options for that program.
 # VIREO names the executable (default: a release build), and PROFILE the network's size (default: small). A scenario
 # with a "# profile: full" line always runs on that profile, with the generator's default members and instruments.
 # Those in scenarios/full/ are such scenarios, at 2,500 orders/s. Each needs 32 idle cores and about 10 GB of disk.
@@ -17,7 +18,7 @@ fi
 (($# > 0)) || set -- "$repository"/scenarios/*.toml
 
 run_scenario() {
-    local scenario=$1 workload=$2/workload output=$2/output options status=0
+    local scenario=$1 workload=$2/workload output=$2/output options checker_options status=0
     local profile=${PROFILE:-small} market_options=(--dealers 10 --clients 200 --instruments 300)
     if grep -qx '# profile: full' "$scenario"; then
         profile=full market_options=()
@@ -33,7 +34,8 @@ run_scenario() {
     "$VIREO" check "$output" || status=1
     # The reference checker counts every forfeit as a violation.
     if [[ -f $reference_checker ]] && ! grep -q '^\[\[false_claims\]\]' "$scenario"; then
-        python3 "$reference_checker" "$workload" "$output" || status=1
+        read -ra checker_options <<<"$(sed -n 's/^# reference checker: //p' "$scenario")"
+        python3 "$reference_checker" "$workload" "$output" "${checker_options[@]}" || status=1
     fi
     return $status
 }

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced by the test scripts. Installs each missing Debian package and Rust tool, and sets target_directory.
 
-packages=(build-essential ca-certificates chromium curl libfaketime libquickfix-dev libssl-dev libxml2-utils openssl python3-venv strace)
+packages=(build-essential ca-certificates chromium curl haproxy libfaketime libquickfix-dev libssl-dev libxml2-utils openssl python3-venv strace)
 command -v npm >/dev/null || packages+=(nodejs npm)
 
 as_root=(env DEBIAN_FRONTEND=noninteractive)

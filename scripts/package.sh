@@ -30,7 +30,8 @@ build_package() {
     sed "s|/usr/bin/vireo |/usr/bin/$executable |; s|vireo-node@|$unit@|" deploy/vireo-node@.service \
       >"$root/usr/lib/systemd/system/$unit@.service"
   done
-  install -D -m 0644 -t "$root/usr/share/doc/vireo" docs/*.md LICENSE-*
+  install -D -m 0644 -t "$root/usr/share/doc/vireo" LICENSE-*
+  cp --recursive --no-preserve=mode docs/. "$root/usr/share/doc/vireo"
   tar -C "$root" --owner=0 --group=0 -czf "$output_prefix.tar.gz" usr
 
   libraries=$(cd "$staging_directory" && dpkg-shlibdeps -O "$root"/usr/bin/*)

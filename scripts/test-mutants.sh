@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Shows that the simulator and the history checker catch broken builds.
+# Shows that the simulator, the history checker and the ledger's tests catch broken builds.
 #
 #   scripts/test-mutants.sh [PATCH ...]     (default: every patch in scripts/mutants/)
 #
 # Each patch breaks one promise in a copy of the committed source. Its "simulate:" and "check:" lines name the promise that
-# `vireo simulate`, and `vireo check` of a replay on real processes, must report as violated.
+# `vireo simulate`, and `vireo check` of a replay on real processes, must report as violated. A "test:" line names
+# the package, test binary and test that must fail, separated by slashes.
 # The builds go to MUTANT_TARGET_DIRECTORY (default: target/mutants).
 set -euo pipefail
 repository=$(realpath "$(dirname "$0")/..")
@@ -31,12 +32,22 @@ run_check() {
     grep --after-context 3 "^$1 VIOLATED" "$directory/report"
 }
 
+run_test() {
+    local package binary name
+    IFS=/ read -r package binary name <<<"$1"
+    (cd "$directory/source" && "${CARGO:-cargo}" test --locked --package "$package" --test "$binary" -- "$name") \
+        &>"$directory/report" || true
+    grep "^test .*$name ... FAILED" "$directory/report"
+}
+
 missed_count=0
 for patch in "$@"; do
     patch --quiet --strip 1 --directory "$directory/source" <"$patch"
-    (cd "$directory/source" && "${CARGO:-cargo}" build --quiet --locked --workspace --bin vireo)
-    for expectation in $(sed -En 's/^(simulate|check): /\1:/p' "$patch"); do
-        if "run_${expectation%:*}" "${expectation#*:}"; then
+    if grep --quiet --extended-regexp '^(simulate|check): ' "$patch"; then
+        (cd "$directory/source" && "${CARGO:-cargo}" build --quiet --locked --workspace --bin vireo)
+    fi
+    for expectation in $(sed -En 's/^(simulate|check|test): /\1:/p' "$patch"); do
+        if "run_${expectation%%:*}" "${expectation#*:}"; then
             echo "== CAUGHT $(basename "$patch"), $expectation"
         else
             cat "$directory/report"

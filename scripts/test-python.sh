@@ -15,4 +15,6 @@ tool_directory="$target_directory/python/bin"
 "$tool_directory/ruff" check --no-cache
 "$tool_directory/mypy" --cache-dir "$target_directory/mypy"
 cd python
-VIREO_EXECUTABLE="$target_directory/debug/vireo" no_proxy=127.0.0.1 "$tool_directory/pytest" "$@"
+# Each process runs sandboxes of its own, which take 8 CPUs as in `.config/nextest.toml`.
+VIREO_EXECUTABLE="$target_directory/debug/vireo" no_proxy=127.0.0.1 "$tool_directory/pytest" \
+  --numprocesses $(($(nproc) / 8)) --dist loadfile "$@"

@@ -15,13 +15,19 @@ tests:
           - exp_labels: { job: "vireo", instance: "a", severity: "warning" }
             exp_annotations:
               summary: "a does not answer, or its event loop is stuck"
-              runbook: docs/monitoring.md#vireonodedown
+              runbook: docs/operating/monitoring.md#vireonodedown
 
   - interval: 5s
     input_series:
       - series: vireo_ready{instance="a"}
         values: 1x60 0x200
       - series: vireo_live{instance="a"}
+        values: 1x261
+      - series: vireo_ready{instance="g.1"}
+        values: 0x261
+      - series: vireo_live{instance="g.1"}
+        values: 1x261
+      - series: vireo_replica_state{instance="g.1",state="standby"}
         values: 1x261
     alert_rule_test:
       - { eval_time: 5m, alertname: VireoNodeNotReady }
@@ -31,7 +37,55 @@ tests:
           - exp_labels: { instance: "a", severity: "warning" }
             exp_annotations:
               summary: "a has not caught up"
-              runbook: docs/monitoring.md#vireonodenotready
+              runbook: docs/operating/monitoring.md#vireonodenotready
+
+  - interval: 5s
+    input_series:
+      - series: vireo_replica_state{instance="g.0",node="g",state="active"}
+        values: 1x261
+      - series: vireo_replica_state{instance="g.1",node="g",state="active"}
+        values: 0x261
+      - series: vireo_replica_state{instance="h.0",node="h",state="active"}
+        values: 1x60 0x200
+      - series: vireo_replica_count{instance="g.0",node="g"}
+        values: 3x261
+      - series: vireo_replica_count{instance="g.1",node="g"}
+        values: 3x261
+      - series: vireo_replicas_current{instance="g.0",node="g"}
+        values: 3x60 2x200
+      - series: vireo_replicas_current{instance="g.1",node="g"}
+        values: 0x261
+    alert_rule_test:
+      - { eval_time: 5m, alertname: VireoGatewayDegraded }
+      - { eval_time: 5m, alertname: VireoGatewayInactive }
+      - eval_time: 20m
+        alertname: VireoGatewayDegraded
+        exp_alerts:
+          - exp_labels: { instance: "g.0", node: "g", severity: "warning" }
+            exp_annotations:
+              summary: "The gateway of g.0 has only 2 current replicas, and stops if one more fails"
+              runbook: docs/operating/monitoring.md#vireogatewaydegraded
+      - eval_time: 20m
+        alertname: VireoGatewayInactive
+        exp_alerts:
+          - exp_labels: { node: "h", severity: "critical" }
+            exp_annotations:
+              summary: "No replica of h is active"
+              runbook: docs/operating/monitoring.md#vireogatewayinactive
+
+  - interval: 5s
+    input_series:
+      - series: vireo_replica_obstacle{instance="g.1"}
+        values: 0x60 1x200
+    alert_rule_test:
+      - { eval_time: 5m, alertname: VireoReplicaObstructed }
+      - eval_time: 20m
+        alertname: VireoReplicaObstructed
+        exp_alerts:
+          - exp_labels: { instance: "g.1", severity: "warning" }
+            exp_annotations:
+              summary: "g.1 cannot recover, or has another members.json than the active replica"
+              runbook: docs/operating/monitoring.md#vireoreplicaobstructed
 
   - interval: 5s
     input_series:
@@ -47,7 +101,7 @@ tests:
           - exp_labels: { severity: "critical" }
             exp_annotations:
               summary: "No node has seen a new block for 30s"
-              runbook: docs/monitoring.md#vireoledgerhalted
+              runbook: docs/operating/monitoring.md#vireoledgerhalted
 
   - interval: 5s
     input_series:
@@ -61,7 +115,7 @@ tests:
           - exp_labels: { instance: "a", severity: "critical" }
             exp_annotations:
               summary: "a hears only 11 of 15 peers, and 10 are needed"
-              runbook: docs/monitoring.md#vireoquorumatrisk
+              runbook: docs/operating/monitoring.md#vireoquorumatrisk
 
   - interval: 5s
     input_series:
@@ -77,7 +131,7 @@ tests:
           - exp_labels: { instance: "a", severity: "warning" }
             exp_annotations:
               summary: "a is behind the ledger"
-              runbook: docs/monitoring.md#vireonodelagging
+              runbook: docs/operating/monitoring.md#vireonodelagging
 
   - interval: 5s
     input_series:
@@ -93,7 +147,7 @@ tests:
           - exp_labels: { instance: "a", severity: "warning" }
             exp_annotations:
               summary: "Over a fifth of the views at a end without a block"
-              runbook: docs/monitoring.md#vireoviewsskipped
+              runbook: docs/operating/monitoring.md#vireoviewsskipped
 
   - interval: 5s
     input_series:
@@ -109,7 +163,7 @@ tests:
           - exp_labels: { severity: "critical" }
             exp_annotations:
               summary: "A challenge must be answered within 7 s"
-              runbook: docs/monitoring.md#vireoresponsedeadlinenear
+              runbook: docs/operating/monitoring.md#vireoresponsedeadlinenear
 
   - interval: 5s
     input_series:
@@ -123,7 +177,7 @@ tests:
           - exp_labels: { severity: "critical" }
             exp_annotations:
               summary: "A claim was rejected, and its venue forfeited a bond"
-              runbook: docs/monitoring.md#vireoclaimrejected
+              runbook: docs/operating/monitoring.md#vireoclaimrejected
 
   - interval: 5s
     input_series:
@@ -139,7 +193,7 @@ tests:
           - exp_labels: { venue: "3", severity: "warning" }
             exp_annotations:
               summary: "Venue 3 has under a fifth of its bond free"
-              runbook: docs/monitoring.md#vireobondlow
+              runbook: docs/operating/monitoring.md#vireobondlow
 
   - interval: 5s
     input_series:
@@ -158,14 +212,14 @@ tests:
           - exp_labels: { instance: "a", severity: "warning" }
             exp_annotations:
               summary: "a has a due coupon of a corrected bond that no announcement covers"
-              runbook: docs/monitoring.md#vireocouponunannounced
+              runbook: docs/operating/monitoring.md#vireocouponunannounced
       - eval_time: 20m
         alertname: VireoCouponUnpaid
         exp_alerts:
           - exp_labels: { instance: "b", stage: "payment", severity: "warning" }
             exp_annotations:
               summary: "A coupon of a member of b is waiting for its payment"
-              runbook: docs/monitoring.md#vireocouponunpaid
+              runbook: docs/operating/monitoring.md#vireocouponunpaid
 
   - interval: 5s
     input_series:
@@ -181,4 +235,4 @@ tests:
           - exp_labels: { job: "vireo", instance: "a", severity: "warning" }
             exp_annotations:
               summary: "a is near its limit on open files"
-              runbook: docs/monitoring.md#vireofiledescriptorslow
+              runbook: docs/operating/monitoring.md#vireofiledescriptorslow

@@ -8,5 +8,5 @@ rule_files:
 scrape_configs:
   - job_name: vireo
     file_sd_configs:
-      # Lists the metrics_listen_address of each node. See docs/monitoring.md.
+      # Lists the metrics_listen_address of each node. See docs/operating/monitoring.md.
       - files: [targets.json]

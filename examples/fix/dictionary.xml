@@ -1,4 +1,4 @@
-<!-- The subset of FIX 4.4 that a Vireo gateway speaks, in the format of QuickFIX. docs/fix.md explains it. -->
+<!-- The subset of FIX 4.4 that a Vireo gateway speaks, in the format of QuickFIX. docs/reference/fix.md explains it. -->
 <fix type="FIX" major="4" minor="4" servicepack="0">
   <header>
     <field name="BeginString" required="Y"/>
@@ -67,6 +67,7 @@
       <field name="Currency" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="ExpireTime" required="N"/>
+      <field name="SettlType" required="N"/>
       <field name="SettlDate" required="N"/>
       <field name="TransactTime" required="N"/>
       <field name="Text" required="N"/>
@@ -82,6 +83,7 @@
         <component name="InstrumentLeg" required="N"/>
         <field name="LegQty" required="N"/>
         <field name="LegPrice" required="N"/>
+        <field name="LegSettlType" required="N"/>
         <field name="LegSettlDate" required="N"/>
       </group>
       <field name="OrderQty" required="N"/>
@@ -92,6 +94,7 @@
         <field name="ValuedCurrency" required="N"/>
         <field name="CurrencyValue" required="N"/>
       </group>
+      <field name="SettlType" required="N"/>
       <field name="SettlDate" required="N"/>
       <field name="TransactTime" required="N"/>
       <field name="Text" required="N"/>
@@ -188,6 +191,7 @@
         <field name="QuoteType" required="N"/>
         <field name="Side" required="N"/>
         <field name="OrderQty" required="N"/>
+        <field name="SettlType" required="N"/>
         <field name="SettlDate" required="N"/>
         <field name="Currency" required="N"/>
         <group name="NoLegs" required="N">
@@ -222,6 +226,7 @@
       <field name="Side" required="N"/>
       <field name="OrderQty" required="N"/>
       <field name="Currency" required="N"/>
+      <field name="SettlType" required="N"/>
       <field name="SettlDate" required="N"/>
     </message>
     <message name="QuoteRequestReject" msgtype="AG" msgcat="app">
@@ -279,6 +284,7 @@
     <component name="TradeAmounts">
       <field name="Currency" required="N"/>
       <field name="TradeDate" required="N"/>
+      <field name="SettlType" required="N"/>
       <field name="SettlDate" required="N"/>
       <field name="PriceType" required="N"/>
       <field name="GrossTradeAmt" required="N"/>
@@ -342,6 +348,16 @@
     </field>
     <field number="60" name="TransactTime" type="UTCTIMESTAMP"/>
     <field number="62" name="ValidUntilTime" type="UTCTIMESTAMP"/>
+    <field number="63" name="SettlType" type="CHAR">
+      <value enum="0" description="REGULAR"/>
+      <value enum="1" description="CASH"/>
+      <value enum="2" description="NEXT_DAY"/>
+      <value enum="3" description="T_PLUS2"/>
+      <value enum="4" description="T_PLUS3"/>
+      <value enum="5" description="T_PLUS4"/>
+      <value enum="6" description="FUTURE"/>
+      <value enum="9" description="T_PLUS5"/>
+    </field>
     <field number="64" name="SettlDate" type="LOCALMKTDATE"/>
     <field number="73" name="NoOrders" type="NUMINGROUP"/>
     <field number="75" name="TradeDate" type="LOCALMKTDATE"/>
@@ -408,6 +424,7 @@
     <field number="555" name="NoLegs" type="NUMINGROUP"/>
     <field number="556" name="LegCurrency" type="CURRENCY"/>
     <field number="566" name="LegPrice" type="PRICE"/>
+    <field number="587" name="LegSettlType" type="CHAR"/>
     <field number="588" name="LegSettlDate" type="LOCALMKTDATE"/>
     <field number="600" name="LegSymbol" type="STRING"/>
     <field number="602" name="LegSecurityID" type="STRING"/>
@@ -434,6 +451,7 @@
     <field number="863" name="OrderCapacityQty" type="QTY"/>
     <field number="940" name="AffirmStatus" type="INT"/>
     <field number="20001" name="SettlementMode" type="CHAR">
+      <value enum="N" description="NETTED"/>
       <value enum="O" description="OPTIMISTIC"/>
       <value enum="P" description="PROVEN"/>
     </field>

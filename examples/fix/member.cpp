@@ -4,16 +4,16 @@
 //   ./member SETTINGS_FILE [SECURITY_ID=PRICE ...]
 //
 // It sends each line of its standard input, such as 35=H|11=A1|55=[N/A]|54=1, and prints each application message,
-// Reject, Logon and Logout in the same notation. It quotes the given prices on both sides, and declines
-// other instruments. It uses TLS if the settings have a CertificationAuthoritiesFile.
+// Reject, Logon and Logout in the same notation. It quotes each PRICE, which is one number or BID/OFFER, for any date,
+// and declines other instruments. It uses TLS if the settings have a CertificationAuthoritiesFile.
 
 #define HAVE_SSL 1
 
 #include <quickfix/Application.h>
 #include <quickfix/FileStore.h>
-#include <quickfix/SSLSocketInitiator.h>
 #include <quickfix/Session.h>
-#include <quickfix/SocketInitiator.h>
+#include <quickfix/ThreadedSSLSocketInitiator.h>
+#include <quickfix/ThreadedSocketInitiator.h>
 
 #include <algorithm>
 #include <iostream>
@@ -59,7 +59,9 @@ class Member : public FIX::NullApplication {
     quote.getHeader().setField(field::MsgType, FIX::MsgType_Quote);
     quote.setField(field::QuoteID, "Q" + request.getField(field::QuoteReqID).substr(0, 16));
     quote.setField(field::Symbol, subject.getField(field::Symbol));
-    if (subject.isSetField(field::Currency)) quote.setField(field::Currency, subject.getField(field::Currency));
+    for (const int tag : {field::Currency, field::SettlType, field::SettlDate}) {
+      if (subject.isSetField(tag)) quote.setField(tag, subject.getField(tag));
+    }
     const size_t legCount = subject.groupCount(field::NoLegs);
     if (legCount == 0 && !addPrices(subject, field::SecurityID, field::BidPx, field::OfferPx, quote)) {
       return createDecline(subject);
@@ -81,8 +83,9 @@ class Member : public FIX::NullApplication {
     const auto price = prices_.find(requested.getField(idTag));
     if (price == prices_.end()) return false;
     quote.setField(idTag, price->first);
-    quote.setField(bidTag, price->second);
-    quote.setField(offerTag, price->second);
+    const size_t offset = price->second.find('/');
+    quote.setField(bidTag, price->second.substr(0, offset));
+    quote.setField(offerTag, offset == std::string::npos ? price->second : price->second.substr(offset + 1));
     return true;
   }
 
@@ -125,11 +128,12 @@ int main(int argumentCount, char** arguments) try {
 
   Member member(options.getString("Password"), prices);
   FIX::FileStoreFactory store(settings);
+  // The threaded initiators reconnect within 1 s of a takeover's disconnection, and the others take up to 2 s.
   std::unique_ptr<FIX::Initiator> initiator;
   if (options.has(FIX::CERT_AUTH_FILE)) {
-    initiator = std::make_unique<FIX::SSLSocketInitiator>(member, store, settings);
+    initiator = std::make_unique<FIX::ThreadedSSLSocketInitiator>(member, store, settings);
   } else {
-    initiator = std::make_unique<FIX::SocketInitiator>(member, store, settings);
+    initiator = std::make_unique<FIX::ThreadedSocketInitiator>(member, store, settings);
   }
   initiator->start();
   for (std::string line; std::getline(std::cin, line);) {

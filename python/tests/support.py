@@ -2,11 +2,13 @@
 
 import json
 import os
+import re
 import select
 import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import httpx
 
@@ -18,6 +20,12 @@ TIMEOUT_S = 120
 BOND = "ZZ0000000016"
 AUTOMATIC_DEALERS = ["auto-dealer-1", "auto-dealer-2"]
 CLIENT_GATEWAY = "gateway-client-0"
+
+
+class Process(NamedTuple):
+    name: str
+    state: str
+    id: int
 
 
 class Sandbox:
@@ -42,19 +50,30 @@ class Sandbox:
     def get_gateway_name(self, member_id):
         return next(item["gateway"] for item in self.load_endpoints()["members"] if item["id"] == member_id)
 
-    def find_process_id(self, name: str) -> int:
+    def list_processes(self, name: str) -> list[Process]:
+        """Returns the process `name`, or else each replica of the gateway `name`."""
         command = [EXECUTABLE, "network", "status", "--directory", self.directory]
-        rows = [
-            line.split()
-            for line in subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
+        rows = map(str.split, subprocess.run(command, capture_output=True, text=True).stdout.splitlines())
+        processes = [
+            Process(row[0], row[1], int(row[2]))
+            for row in rows
+            if re.fullmatch(rf"{name}(\.\d)?", row[0]) and row[2].isdigit()
         ]
-        return next(int(row[2]) for row in rows if row[0] == name)
+        assert processes, f"{name} is not running"
+        return processes
+
+    def list_node_directories(self, name: str) -> list[Path]:
+        """Returns one for each replica."""
+        nodes = self.directory / "nodes"
+        return [nodes / name, *nodes.glob(f"{name}.?")]
 
     def kill_node(self, name):
-        process = os.pidfd_open(self.find_process_id(name))
-        signal.pidfd_send_signal(process, signal.SIGKILL)
-        assert select.select([process], [], [], TIMEOUT_S)[0], f"{name} has not exited"
-        os.close(process)
+        descriptors = [os.pidfd_open(process.id) for process in self.list_processes(name)]
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        for descriptor in descriptors:
+            assert select.select([descriptor], [], [], TIMEOUT_S)[0], f"{name} has not exited"
+            os.close(descriptor)
 
     def restart_node(self, name):
         self.kill_node(name)

@@ -32,7 +32,8 @@ def test_require_a_token_of_this_gateway_for_every_operation(sandbox):
 
 def test_store_tokens_only_in_the_private_endpoints_file(sandbox):
     token = sandbox.get_gateway("client-1")["token"].encode()
-    files = (path for path in (sandbox.directory / "nodes" / CLIENT_GATEWAY).rglob("*") if path.is_file())
+    directories = sandbox.list_node_directories(CLIENT_GATEWAY)
+    files = (path for directory in directories for path in directory.rglob("*") if path.is_file())
 
     assert stat.S_IMODE((sandbox.directory / "endpoints.json").stat().st_mode) == 0o600
     assert not [path for path in files if token in path.read_bytes()]
@@ -140,10 +141,12 @@ def test_refuse_plain_http_on_an_address_other_than_loopback(sandbox, tmp_path):
 
 
 def test_serve_tls_and_honor_the_members_file(sandbox, order_id):
-    directory, gateway = sandbox.directory / "nodes" / CLIENT_GATEWAY, sandbox.get_gateway("client-1")
-    originals = {path: path.read_text() for path in (directory / "config.toml", directory / "members.json")}
+    directories, gateway = sandbox.list_node_directories(CLIENT_GATEWAY), sandbox.get_gateway("client-1")
+    paths = [directory / name for directory in directories for name in ("config.toml", "members.json")]
+    originals = {path: path.read_text() for path in paths}
     authority, context = trustme.CA(), ssl.create_default_context()
-    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "tls.pem")
+    for directory in directories:
+        authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "tls.pem")
     authority.configure_trust(context)
     try:
         for path, text in originals.items():
@@ -153,8 +156,8 @@ def test_serve_tls_and_honor_the_members_file(sandbox, order_id):
                 path.write_text(text.replace('"may_challenge": true', '"may_challenge": false'))
         sandbox.restart_node(CLIENT_GATEWAY)
 
-        url = gateway["rest_url"].replace("http:", "https:")
-        with Client(url, gateway["token"], ssl_context=context) as client, client.stream_events():
+        urls = [url.replace("http:", "https:") for url in gateway["rest_urls"]]
+        with Client(urls, gateway["token"], ssl_context=context) as client, client.stream_events():
             order = settle_order(client, order_id)
             with pytest.raises(ApiError, match=r"^forbidden"):
                 client.challenge_claims([order.nullifier])

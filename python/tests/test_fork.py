@@ -48,9 +48,9 @@ def test_continue_a_stream_in_a_child_without_ending_that_of_the_parent(
             trade_and_read_event(stream)
 
     with client.stream_events() as stream:
-        connection = stream._connection
+        connection = stream._subscription.connection
 
         assert run_in_children([stream.close, run_child]) == [0, 0]
 
         trade_and_read_event(stream)
-        assert stream._connection is connection
+        assert stream._subscription.connection is connection

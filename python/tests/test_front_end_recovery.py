@@ -84,7 +84,7 @@ def apply_change(sandbox: Sandbox, path: Path, *arguments: object) -> None:
 
 @contextmanager
 def pause_nodes(sandbox: Sandbox, names: list[str]) -> Iterator[None]:
-    process_ids = [sandbox.find_process_id(name) for name in names]
+    process_ids = [process.id for name in names for process in sandbox.list_processes(name)]
     try:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
@@ -202,7 +202,8 @@ def test_answer_under_the_current_market_after_the_loss_of_the_disk(sandbox: San
     call_api(sandbox, "client-1", "/v1/transfers", transfer)
     for name in (CLIENT_GATEWAY, endpoints["issuer"]):
         sandbox.kill_node(name)
-        shutil.rmtree(sandbox.directory / "nodes" / name / "data")
+        for directory in sandbox.list_node_directories(name):
+            shutil.rmtree(directory / "data")
 
     # Only decision nodes supply the market updates.
     decision_nodes = [node["name"] for node in endpoints["nodes"] if "decision" in node["name"]]

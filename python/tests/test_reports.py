@@ -46,6 +46,23 @@ def test_return_the_files_that_the_command_writes(
         assert statement.files == {path.name: path.read_bytes().decode() for path in directory.iterdir()}
 
 
+def test_return_the_same_statement_for_a_date_as_for_its_heights(
+    sandbox: Sandbox, client: Client, order_id: str, tmp_path: Path
+) -> None:
+    settle_order(client, order_id)
+    height = client.get_statement().closing_height
+    day = client.get_statement(height=height).closing_time.date()
+
+    statement = client.get_statement(date=day, height=height)
+
+    assert statement.closing_height == height
+    assert order_id in statement.files["blotter.csv"]
+    assert statement == client.get_statement(after_height=statement.opening_height, height=height)
+    options = f"--member client-1 --gateway-orders --date {day} --height {height}".split()
+    sandbox.run_vireo("statement", "--network", sandbox.directory, "--output", tmp_path / "day", *options)
+    assert statement.files == {path.name: path.read_bytes().decode() for path in (tmp_path / "day").iterdir()}
+
+
 def test_list_and_disclose_losing_quotes_only_to_their_client(
     sandbox: Sandbox, connect: Callable[[str], Client], client: Client, order_id: str, tmp_path: Path
 ) -> None:
@@ -101,6 +118,9 @@ def test_list_each_order_and_trade_once_with_its_current_status(
     [
         ("/v1/statements?height=0", (400, "invalid_argument")),
         ("/v1/statements?after_height=3&height=2", (400, "invalid_argument")),
+        ("/v1/statements?date=2001-01-01", (400, "invalid_argument")),
+        ("/v1/statements?date=2999-01-01", (400, "invalid_argument")),
+        ("/v1/statements?date=2027-02-30", (400, "invalid_argument")),
         ("/v1/statements?height=999999999", (412, "height_not_reached")),
         ("/v1/orders?cursor=7", (400, "invalid_argument")),
         ("/v1/trades/0/disclosure", (404, "not_found")),

@@ -29,6 +29,19 @@ MODELS = [
         models.TradeReport,
         models.Disclosure,
         models.Statement,
+        models.AssetFunding,
+        models.CancellationProposal,
+        models.CreditLimit,
+        models.Exposure,
+        models.Funding,
+        models.Holds,
+        models.Obligation,
+        models.ObligationLine,
+        models.ObligationReceipt,
+        models.AuditedPayment,
+        models.AuditEntry,
+        models.CreatedUser,
+        models.User,
     ),
 ]
 
@@ -72,9 +85,15 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         member.set_limits(Limits())
 
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "Tested: 29" in result.stdout
+    assert "Tested: 46" in result.stdout
 
 
-@pytest.mark.parametrize("name", ["DeclineReason", "OrderStatus", "PaymentPurpose", "QuoteStatus", "Reason"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("DeclineReason", "Mode", "ObligationStatus", "ObligationStep", "OrderStatus", "PaymentPurpose"),
+        *("PendingReason", "QuoteStatus", "Reason", "Scope", "AuditAction"),
+    ],
+)
 def test_give_each_python_literal_the_values_of_its_schema(schemas, name):
     assert set(get_args(getattr(models, name))) == set(schemas[name]["enum"])

@@ -27,6 +27,12 @@ pub fn prepare_data(config: &NodeConfig, data_directory: &Path, backup_time_ms: 
             "Orders that were open at the backup are not sent again. The gateway reads newer kill switches and \
                  dealer limits from the settlement nodes. FIX sessions must log on with ResetSeqNumFlag."
         );
+        if config.replica_index.is_some() {
+            vireo_commands::print_diagnostic!(
+                "This data counts only if both other replicas start on empty data directories, or if this one starts \
+                 with `vireo node --start-alone`. Otherwise it is moved aside, and the replica fetches their data."
+            );
+        }
     }
     Ok(())
 }

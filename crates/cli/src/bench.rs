@@ -25,9 +25,9 @@ pub struct BenchArguments {
     #[command(flatten)]
     new_network: NewNetworkArguments,
     /// Measure --rate on this running network, created from a workload with the same options and not yet used
-    #[arg(long, value_name = "DIR", requires = "rate", conflicts_with_all = ["profile", "proof_scheme", "scenario"])]
+    #[arg(long, value_name = "DIR", requires = "rate", conflicts_with_all = ["profile", "site_count", "proof_scheme", "scenario"])]
     network: Option<PathBuf>,
-    /// Take windows, timeout, bond size, faults and attacks from this scenario.toml
+    /// Take windows, timeout, bond size, sites, faults and attacks from this scenario.toml
     #[arg(long, value_name = "FILE", conflicts_with_all = ["challenge_window_ms", "response_window_ms", "quote_timeout_ms"])]
     scenario: Option<PathBuf>,
     /// What a client does with an order that its gateway refuses as overloaded
@@ -74,13 +74,14 @@ impl clap::FromArgMatches for WorkloadArguments {
     }
 }
 
-// The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
+// The replay itself runs on the main thread, and the workers carry deposits and the relays of consensus.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
     let report_path = arguments.output.join(REPORT_FILE_NAME);
     let plan = BenchPlan::load(BenchOptions {
         output_directory: arguments.output,
         profile: arguments.new_network.profile,
+        topology: arguments.new_network.topology,
         proof_scheme: arguments.new_network.proof_scheme,
         network_directory: arguments.network,
         generator: arguments.workload.generator,

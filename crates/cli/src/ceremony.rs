@@ -7,14 +7,14 @@ use std::{
 
 use anyhow::{Result, ensure};
 use vireo_ceremony::{
-    AllRoles, GroupKeyAttestation, Layout, MarketPlan, NewMember, NodeDescriptor, NodeDescriptors, Signed,
-    add_members, compute_file_digest, generate_key_share, read_descriptor, renew_key_share,
+    AllRoles, GroupKeyAttestation, Layout, MarketPlan, NewMember, NodeDescriptor, NodeDescriptors, Plan,
+    Signed, add_members, compute_file_digest, generate_key_share, read_descriptor, renew_key_share,
 };
 use vireo_commands::{
     ceremony::{CeremonyArguments, NodeStep, parse_keyword},
     node::NodeArguments,
 };
-use vireo_deployment::{Endpoints, Profile};
+use vireo_deployment::{Endpoints, Profile, Topology};
 use vireo_market::{Currency, Date, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Parameters, limits::VENUE_COMMITTEE_SIZE};
 use vireo_runtime::{write_json, write_toml};
@@ -38,6 +38,8 @@ pub enum CeremonyCommand {
         /// The currencies that members may hold besides those of the instruments
         #[arg(long, value_delimiter = ',')]
         currencies: Vec<Currency>,
+        #[command(flatten)]
+        topology: Topology,
     },
     #[command(flatten)]
     Node(NodeStep),
@@ -100,11 +102,17 @@ pub fn run_command(
 ) -> Result<()> {
     let layout = Layout::create(&directory)?;
     let text = match command {
-        CeremonyCommand::CreatePlan { profile, settlement_date, quote_timeout_ms, currencies } => {
+        CeremonyCommand::CreatePlan { profile, settlement_date, quote_timeout_ms, currencies, topology } => {
             let (path, market_path) = (layout.get_plan_file(), layout.get_market_plan_file());
             ensure!(!path.exists(), "{} already exists", path.display());
             MarketPlan::generate(settlement_date, quote_timeout_ms, currencies).create_files(&layout)?;
-            write_toml(&path, &profile.create_plan(Parameters::default()))?;
+            write_toml(
+                &path,
+                &Plan {
+                    sites: topology.assign_sites(&profile.list_nodes()),
+                    ..profile.create_plan(Parameters::default())
+                },
+            )?;
             format!("Publish {}\nWithhold {} from settlement firms", path.display(), market_path.display())
         }
         CeremonyCommand::Node(step) => step.run::<AllRoles>(&layout)?,
@@ -113,9 +121,10 @@ pub fn run_command(
             let member = add_members(&layout, &gateway, &[member])?.remove(0);
             Endpoints::refresh_file(&layout)?;
             format!(
-                "Account: {}\nToken (not stored): {}\nSend {} to the firms that hold the market file",
+                "Account: {}\nToken (not stored): {}\nFIX token: {}\nSend {} to the firms that hold the market file",
                 member.descriptor.address.account,
                 member.token.expose_text(),
+                member.fix_token.expose_text(),
                 layout.get_member_descriptors_file(&gateway).display()
             )
         }
@@ -141,7 +150,12 @@ pub fn run_command(
                 .transpose()?
                 .unwrap_or_default();
             let reference_data = ReferenceData { prices: file.list_reference_prices(), currency_values };
-            vireo_ceremony::write_market(&descriptors, file.instruments, reference_data)?;
+            vireo_ceremony::write_market(
+                &descriptors,
+                file.instruments,
+                file.settlement_days,
+                reference_data,
+            )?;
             Endpoints::update_directory(&layout, &descriptors)?;
             format!("Market digest: {}", compute_file_digest(&layout.get_market_file())?)
         }

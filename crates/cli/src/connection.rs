@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 pub use vireo_commands::backup::read_or_create_key;
 use vireo_crypto::{Secret, SigningKey};
-use vireo_gateway::api::{ClientConfig, GatewayClient, MembersFile};
+use vireo_gateway::api::{ClientConfig, GatewayClient, MembersFile, Token, derive_user_key};
 use vireo_harness::network::{Endpoints, Layout, MemberEndpoint, NodeEndpoint};
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Configuration;
@@ -43,10 +43,23 @@ impl NetworkArguments {
 #[derive(clap::Args)]
 pub struct MemberArguments {
     #[command(flatten)]
-    pub network: NetworkArguments,
+    network: NetworkArguments,
     /// The member to act for
     #[arg(long, value_name = "ID", env = "VIREO_MEMBER")]
     pub member: MemberId,
+    /// Act as the user with this token from `vireo user create`, instead of with the member's key file. Prefer the variable,
+    /// since other accounts can read a command line
+    #[arg(long, value_name = "TOKEN", env = "VIREO_USER_TOKEN", hide_env_values = true)]
+    user_token: Option<String>,
+}
+
+impl MemberArguments {
+    pub fn load_network(&self) -> Result<NetworkFiles> {
+        Ok(NetworkFiles {
+            user_token: self.user_token.clone().map(Token::from),
+            ..self.network.load_network()?
+        })
+    }
 }
 
 /// Selects the account that a command reads.
@@ -60,12 +73,16 @@ pub struct ViewerArguments {
     /// Read the account of this file, from `vireo wallet export-viewing-key`. It overrides --member
     #[arg(long, value_name = "FILE")]
     viewing_key: Option<PathBuf>,
+    /// It is refused, since no scope limits a viewing key.
+    #[arg(long, env = "VIREO_USER_TOKEN", hide = true)]
+    user_token: Option<String>,
 }
 
 impl ViewerArguments {
     pub fn load_viewer(&self, network: &NetworkFiles) -> Result<Viewer> {
         match (&self.viewing_key, &self.member) {
             (Some(path), _) => Ok(Viewer::read_file(path)?),
+            (None, _) if self.user_token.is_some() => Err(create_user_token_error().into()),
             (None, member) => {
                 let member = member.as_ref().expect("clap requires one of the two");
                 Ok(Viewer::from_seed(&network.read_member_seed(member)?))
@@ -74,18 +91,29 @@ impl ViewerArguments {
     }
 }
 
+/// A command that takes a key from the gateway's files would otherwise exceed the user's scopes unnoticed.
+fn create_user_token_error() -> InvalidArgument {
+    let reason = "this command uses the gateway's own files, so omit the option and unset VIREO_USER_TOKEN";
+    InvalidArgument::new("--user-token", reason)
+}
+
 pub struct NetworkFiles {
     pub endpoints: Endpoints,
     pub layout: Layout,
     pub configuration: Arc<Configuration>,
     pub timeout: Duration,
+    user_token: Option<Token>,
 }
 
 impl NetworkFiles {
     pub fn load(directory: &Path, timeout: Duration) -> Result<Self> {
         let (endpoints, layout) = (Endpoints::load(directory)?, Layout::new(directory)?);
         let configuration = vireo_runtime::read_configuration(layout.get_genesis_file())?;
-        Ok(Self { endpoints, layout, configuration, timeout })
+        Ok(Self { endpoints, layout, configuration, timeout, user_token: None })
+    }
+
+    fn refuse_user_token(&self) -> Result<(), InvalidArgument> {
+        self.user_token.as_ref().map_or(Ok(()), |_| Err(create_user_token_error()))
     }
 
     pub fn load_market(&self) -> Result<Market> {
@@ -107,6 +135,7 @@ impl NetworkFiles {
 
     /// Requires access to the files of the member's gateway.
     pub fn read_member_seed(&self, id: &MemberId) -> Result<Secret> {
+        self.refuse_user_token()?;
         let path = self.load_gateway_config(id)?.members_file.context("the gateway has no members_file")?;
         let file: MembersFile = read_secret_json(&path)?;
         let member = file.members.into_iter().find(|member| member.id == *id);
@@ -152,17 +181,22 @@ impl NetworkFiles {
 
     pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {
         let member = self.get_member(id)?;
-        self.connect_to_gateway(self.endpoints.get_node(&member.gateway)?, &member.api_key_file).await
+        let key = match &self.user_token {
+            Some(token) => derive_user_key(token),
+            None => read_signing_key(&member.api_key_file)?,
+        };
+        self.connect_to_gateway(self.endpoints.get_node(&member.gateway)?, key).await
     }
 
     /// Connects to the gateway of `id` with the key that may use that gateway's bond account.
     pub async fn connect_as_operator(&self, id: &MemberId) -> Result<GatewayClient> {
+        self.refuse_user_token()?;
         let gateway = self.endpoints.get_node(&self.get_member(id)?.gateway)?;
-        self.connect_to_gateway(gateway, get_operator_key_file(gateway)?).await
+        self.connect_to_gateway(gateway, read_signing_key(get_operator_key_file(gateway)?)?).await
     }
 
-    async fn connect_to_gateway(&self, gateway: &NodeEndpoint, key_file: &Path) -> Result<GatewayClient> {
-        let config = ClientConfig::new(read_signing_key(key_file)?, gateway.key, gateway.address.clone());
+    async fn connect_to_gateway(&self, gateway: &NodeEndpoint, key: SigningKey) -> Result<GatewayClient> {
+        let config = ClientConfig::new(key, gateway.key, gateway.join_addresses());
         GatewayClient::start(ClientConfig { call_timeout: self.timeout, ..config }).await
     }
 }

@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Result, bail};
 use console::{Term, pad_str, style};
 use indicatif::{ProgressBar, ProgressFinish};
-use vireo_harness::demo::{self, Check, DemoEvent, Row};
+use vireo_harness::{
+    demo::{self, Check, DemoEvent, Row},
+    network::Topology,
+};
 use vireo_runtime::wait_for_termination;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,7 +25,7 @@ const NODE_LABEL_WIDTH: usize = 10;
 const PAGE_WIDTH: usize = 104;
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run_demo() -> Result<ExitCode> {
+pub async fn run_demo(topology: Topology) -> Result<ExitCode> {
     let (started_at, executable, display) = (Instant::now(), std::env::current_exe()?, Display::new());
     display.print_lines(&[style("Vireo: a confidential settlement network").bold().to_string()]);
     display.spinner.set_message("Starting a network on this machine");
@@ -30,7 +33,7 @@ pub async fn run_demo() -> Result<ExitCode> {
     tokio::select! {
         biased;
         () = wait_for_termination()? => bail!("interrupted"),
-        result = demo::run_demo(&executable, &show_event) => result?,
+        result = demo::run_demo(&executable, topology, &show_event) => result?,
     }
     let (check_count, failure_count) = (display.check_count.get(), display.failure_count.get());
     let verdict = match failure_count {

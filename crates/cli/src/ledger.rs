@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashSet, VecDeque},
-    ops::Range,
+    ops::{ControlFlow, Range},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,11 +17,12 @@ use tokio::{
     task::JoinSet,
     time::{Instant, timeout_at},
 };
+use vireo_commands::progress::create_progress_bar;
 use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, ReadError, VerifiedRead};
 use vireo_protocol::{
-    BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Receipt,
-    Signed, StateKey, StateValue, Stream, Submission,
+    BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Nullifier,
+    Receipt, Signed, StateKey, StateValue, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCapability,
@@ -45,7 +46,8 @@ const RECEIPTS_PER_PAGE: u64 = 2_048;
 const MAX_READERS: u64 = 32;
 /// Readers share one link. One more may download at once after a faster page, and one fewer after a slower one.
 const TARGET_PAGE_DURATION: Duration = Duration::from_secs(1);
-/// A batch of this many pages is long enough for its visitor to pipeline its own work.
+/// A batch of this many pages is long enough for its visitor to pipeline its own work. The first are shorter, for a visitor that
+/// ends early.
 const PAGES_PER_BATCH: u64 = 16;
 
 pub struct LedgerReader {
@@ -146,6 +148,7 @@ impl LedgerReader {
             change: BondChange::Withdrawal(amount),
             operation_tag: hash("vireo/bond-withdrawal", operation_id),
             expiry_ms: header.ledger_time_ms + self.timeout.as_millis() as u64,
+            issuer_revision: 0,
         };
         let network_id = *self.get_configuration().get_network_id();
         let (own_nullifier, own_digest) =
@@ -182,6 +185,7 @@ impl LedgerReader {
         let mut silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
         let (mut latest, deadline) = (Header::default(), Instant::now() + self.timeout);
         while SETTLEMENT_NODE_COUNT - silent_nodes.len() < SETTLEMENT_QUORUM {
+            self.client.get_stop_reason().map_or(Ok(()), Err)?;
             ensure!(
                 Instant::now() < deadline,
                 "only {} of {SETTLEMENT_NODE_COUNT} settlement nodes answered within {:?}, expected at least \
@@ -263,7 +267,7 @@ impl LedgerReader {
         account: PublicKey,
         first_sequence: u64,
         last_height: u64,
-        mut visit_receipts: impl FnMut(u64, &[Arc<Receipt>]) -> Result<()>,
+        mut visit_receipts: impl FnMut(u64, &[Arc<Receipt>]) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
         let stream = Stream::Account(account);
         let record_count = self.read_record_count(stream, last_height).await?;
@@ -307,9 +311,12 @@ impl LedgerReader {
             });
         }
         let mut withheld_count = 0;
-        for first_page in (0..page_count).step_by(PAGES_PER_BATCH as usize) {
+        let (mut pages, progress) =
+            (0..0, create_progress_bar(record_count.saturating_sub(first_sequence), "receipts"));
+        while pages.end < page_count {
+            pages = pages.end..page_count.min(pages.end + pages.end.clamp(1, PAGES_PER_BATCH));
             let mut receipts = Vec::new();
-            for page in first_page..page_count.min(first_page + PAGES_PER_BATCH) {
+            for page in pages.clone() {
                 let page = page_receivers[(page % reader_count) as usize].recv().await;
                 receipts.extend(page.context("a reader of receipts has panicked")??);
             }
@@ -321,18 +328,47 @@ impl LedgerReader {
                 let batch =
                     run.iter().flatten().take_while(|receipt| receipt.get_header().height <= last_height);
                 let batch: Vec<_> = batch.cloned().collect();
-                visit_receipts(std::mem::take(&mut withheld_count), &batch)?;
-                if batch.len() < run.len() {
+                if visit_receipts(std::mem::take(&mut withheld_count), &batch)?.is_break()
+                    || batch.len() < run.len()
+                {
                     return Ok(());
                 }
             }
+            progress.inc(receipts.len() as u64);
             tokio::task::spawn_blocking(move || drop(receipts));
         }
         Ok(())
     }
 
+    /// Returns a sequence in the stream of `account` before which no event has consumed `nullifier`, at `min_height` or later.
+    pub async fn locate_nullifier(
+        &mut self,
+        account: PublicKey,
+        nullifier: Nullifier,
+        min_height: u64,
+    ) -> Result<u64> {
+        let stream = Stream::Account(account);
+        let (mut low, mut high) = (0, self.read_record_count(stream, min_height).await?);
+        if high <= RECEIPTS_PER_PAGE {
+            return Ok(0);
+        }
+        let select =
+            |read| if let VerifiedRead::Locate { first_height } = read { Some(first_height) } else { None };
+        let first_height =
+            self.read_until(Query::Locate(nullifier), select).await.context("cannot locate the nullifier")?;
+        while low < high {
+            let middle = low.midpoint(high);
+            // A withheld record has no height, and only makes the search start earlier.
+            match &self.read_receipts(stream, middle..middle + 1).await?[0] {
+                Some(receipt) if receipt.get_header().height < first_height => low = middle + 1,
+                _ => high = middle,
+            }
+        }
+        Ok(low)
+    }
+
     /// Returns the length of `stream` at `min_height` or later.
-    async fn read_record_count(&mut self, stream: Stream, min_height: u64) -> Result<u64> {
+    pub async fn read_record_count(&mut self, stream: Stream, min_height: u64) -> Result<u64> {
         let select = |read| match read {
             VerifiedRead::State { header, values } if header.height >= min_height => match values[..] {
                 [Some(StateValue::RecordCount(count))] => Some(count),

@@ -8,9 +8,9 @@ use vireo_ceremony::PRICE_PUBLISHER_KEY_NAME;
 use vireo_crypto::SigningKey;
 use vireo_market::{Market, ReferenceData};
 use vireo_market_sync::{Delivery, MarketStore, Publisher, UpdatesFile};
-use vireo_protocol::limits::DECISION_QUORUM;
+use vireo_protocol::{Configuration, limits::DECISION_QUORUM};
 use vireo_reports::{
-    format_time,
+    format_time, get_account_name,
     table::{Column, Table},
 };
 use vireo_runtime::{SystemClock, WallClock};
@@ -83,10 +83,11 @@ pub struct PublishArguments {
 pub async fn run_command(command: MarketCommand) -> Result<()> {
     match command {
         MarketCommand::Show { network, format } => {
-            print_market(&network.load_network()?.load_market()?, format)
+            let network = network.load_network()?;
+            print_market(&network.configuration, &network.load_market()?, format)
         }
         MarketCommand::Fetch { caller, format } => {
-            let mut network = caller.network.load_network()?;
+            let mut network = caller.load_network()?;
             network.update_configuration().await?;
             save_changes(&network)?;
             let client = network.connect_as_member(&caller.member).await?;
@@ -100,7 +101,7 @@ pub async fn run_command(command: MarketCommand) -> Result<()> {
             let market =
                 publication.and_then(|publication| market.apply_publication(publication)).unwrap_or(market);
             merge_and_save_market(&network, &market)?;
-            print_market(&market, format)
+            print_market(&network.configuration, &market, format)
         }
         MarketCommand::Prices { network, format } => {
             format.print_table(create_price_table(&network.load_network()?.load_market()?), &[])
@@ -204,7 +205,9 @@ fn create_price_table(market: &Market) -> Table<'_> {
     Table::new(columns, rows)
 }
 
-fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
+fn print_market(configuration: &Configuration, market: &Market, format: OutputFormat) -> Result<()> {
+    let frozen_accounts = configuration.get_accounts().list_frozen_accounts().iter();
+    let frozen_members = Vec::from_iter(frozen_accounts.map(|account| get_account_name(market, account)));
     let suspended_members: Vec<_> =
         market.members.iter().filter(|member| member.is_suspended).map(|member| member.id.as_str()).collect();
     let (update_count, member_count, instrument_count) =
@@ -220,14 +223,21 @@ fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
         "member_count": member_count,
         "instrument_count": instrument_count,
         "suspended_members": suspended_members,
+        "frozen_members": frozen_members,
         "suspended_instruments": market.history.suspended_instruments,
         "time_zone": market.calendar.time_zone,
         "holidays": market.calendar.holidays,
+        "currency_holidays": market.settlement_terms.currency_holidays,
+        "settlement_days": market.settlement_terms.settlement_days,
         "price_publisher": market.price_publisher,
         "prices_published_at": published_at,
     });
     let join_names = |names: Vec<String>| if names.is_empty() { "none".to_owned() } else { names.join(", ") };
     let suspended_instruments = market.history.suspended_instruments.iter().map(|id| id.as_str());
+    let holidays = market.calendar.holidays.range(market.settlement_date..).map(ToString::to_string);
+    let currency_holidays = market.settlement_terms.currency_holidays.iter().flat_map(|(currency, dates)| {
+        dates.range(market.settlement_date..).map(move |date| format!("{date} ({currency})"))
+    });
     let lines = [
         ("Updates:", update_count.to_string()),
         ("Settlement date:", market.settlement_date.to_string()),
@@ -240,13 +250,9 @@ fn print_market(market: &Market, format: OutputFormat) -> Result<()> {
                 suspended_members.into_iter().chain(suspended_instruments).map(String::from).collect(),
             ),
         ),
+        ("Frozen:", join_names(frozen_members)),
         ("Time zone:", market.calendar.time_zone.to_string()),
-        (
-            "Next holidays:",
-            join_names(
-                market.calendar.holidays.range(market.settlement_date..).map(ToString::to_string).collect(),
-            ),
-        ),
+        ("Next holidays:", join_names(holidays.chain(currency_holidays).collect())),
         ("Prices from:", published_at.unwrap_or("no publication".to_owned())),
     ];
     let text = lines.map(|(label, value)| format!("{label:<17}{value}")).join("\n");

@@ -1,6 +1,7 @@
 //! `vireo network`: test networks, and a directory's nodes, which keep running between commands.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     process::ExitCode,
     time::{Duration, Instant},
@@ -11,10 +12,16 @@ use vireo_commands::network::{
     ControlCommand, DirectoryArgument, print_start_summary, run_until_interrupted,
 };
 use vireo_harness::{
-    network::{Layout, Network, NetworkSpec, Placement, Profile, create_distributed_network, create_network},
-    sandbox::{create_first_order_command, create_sandbox_spec, fund_sandbox, is_sandbox},
+    network::{
+        Endpoints, Layout, Network, NetworkSpec, Placement, Profile, ReplicaCount, Topology,
+        create_distributed_network, create_network,
+    },
+    sandbox::{
+        create_first_order_command, create_sandbox_spec, fund_sandbox, grant_sandbox_credit, is_sandbox,
+    },
 };
 use vireo_protocol::{Parameters, RULES_VERSION};
+use vireo_runtime::Role;
 use vireo_workload::{GeneratorOptions, Workload, generate_workload};
 
 use crate::{change::adoption::replace_rules_1, connection::NetworkFiles, output::print_text};
@@ -45,6 +52,8 @@ pub struct UpArguments {
     /// Add funded members and dealers that quote by themselves, and print a first order to try
     #[arg(long, conflicts_with = "workload")]
     sandbox: bool,
+    #[command(flatten)]
+    topology: Topology,
 }
 
 #[derive(clap::Args)]
@@ -66,6 +75,9 @@ pub struct CreateArguments {
     /// Delete proofs soon after their block is certified. It bounds the disks, but `vireo check` cannot verify them
     #[arg(long)]
     discard_proofs: bool,
+    /// The replicas of each gateway
+    #[arg(long, value_name = "COUNT", env = "VIREO_REPLICA_COUNT", value_enum, default_value_t)]
+    replica_count: ReplicaCount,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -82,6 +94,7 @@ async fn create_for_hosts(arguments: &CreateArguments) -> Result<()> {
     let directory = &arguments.location.directory;
     let mut spec = NetworkSpec::from_workload(arguments.profile, &Workload::load(&arguments.workload)?);
     spec.parameters.max_evidence_weight = arguments.max_evidence_weight;
+    spec.topology.replica_count = Some(arguments.replica_count);
     spec.discard_proofs_above_bytes = arguments.discard_proofs.then_some(0);
     let placement = Placement::load(&arguments.hosts, &spec)?;
     create_distributed_network(directory, &spec, &placement, &std::env::current_exe()?).await?;
@@ -101,13 +114,16 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     let is_stored = Layout::has_network(directory);
     if is_stored {
         check_stored_network(arguments, workload.as_ref())?;
-    } else if arguments.sandbox {
-        create_network(directory, &create_sandbox_spec(arguments.profile.unwrap_or_default()), &executable)
-            .await?;
+        let replica_count = arguments.topology.replica_count;
+        replica_count.map_or(Ok(()), |count| Endpoints::save_replica_count(directory, count))?;
     } else {
-        let workload = workload.map_or_else(generate_default_market, Ok)?;
-        let spec = NetworkSpec::from_workload(arguments.profile.unwrap_or_default(), &workload);
-        create_network(directory, &spec, &executable).await?;
+        let profile = arguments.profile.unwrap_or_default();
+        let spec = if arguments.sandbox {
+            create_sandbox_spec(profile)
+        } else {
+            NetworkSpec::from_workload(profile, &workload.map_or_else(generate_default_market, Ok)?)
+        };
+        create_network(directory, &NetworkSpec { topology: arguments.topology, ..spec }, &executable).await?;
     }
     let network = Network::start_detached(directory, &executable).await?;
     let endpoints = network.get_endpoints();
@@ -119,6 +135,10 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
     }
     if is_sandbox(endpoints) {
         fund_sandbox(&network).await?;
+        // A resumed sandbox keeps the limits that its members have set.
+        if !is_stored {
+            grant_sandbox_credit(&network).await?;
+        }
     }
     let outcome = match (is_stored, endpoints.has_movable_ports) {
         (false, _) => format!("Created the {} network", endpoints.profile),
@@ -126,6 +146,16 @@ async fn start_network(arguments: &UpArguments) -> Result<()> {
         (true, false) => "Started this directory's nodes".to_owned(),
     };
     print_start_summary(&network, &outcome, started_at)?;
+    let has_single_gateway =
+        endpoints.nodes.iter().any(|node| node.role == Role::Gateway && node.replicas.is_empty());
+    if has_single_gateway
+        && endpoints.has_movable_ports
+        && endpoints.replica_count.unwrap_or_default() == ReplicaCount::Three
+    {
+        print_text(
+            "A running gateway has one replica. It gets three at the next `network up` after `network down`",
+        )?;
+    }
     if is_sandbox(endpoints) {
         print_text(&format!(
             "\nBuy a bond, and wait for its receipt:\n\n{}",
@@ -161,6 +191,14 @@ fn check_stored_network(arguments: &UpArguments, workload: Option<&Workload>) ->
     ensure!(
         profile == stored_profile,
         "{} holds a network of profile {stored_profile}, but --profile is {profile}",
+        directory.display()
+    );
+    let processes = network.get_endpoints().list_processes();
+    let stored_site_count = BTreeSet::from_iter(processes.iter().filter_map(|process| process.site)).len();
+    let site_count = arguments.topology.site_count.map_or(stored_site_count, usize::from);
+    ensure!(
+        site_count == stored_site_count,
+        "{} holds a network with {stored_site_count} sites, but --site-count is {site_count}",
         directory.display()
     );
     workload.map_or(Ok(()), |workload| NetworkSpec::from_workload(profile, workload).check_network(&network))

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use vireo_crypto::ProofScheme;
 use vireo_harness::{
-    network::Profile,
+    network::{Profile, Topology},
     replay::{NetworkChoice, OverloadPolicy, Progress, ReplayOptions, ReplayPlan},
 };
 use vireo_runtime::wait_for_termination;
@@ -19,6 +19,8 @@ pub struct NewNetworkArguments {
     /// The size of the network to start: small, full, or VENUESxDEALER_GATEWAYSxCLIENT_GATEWAYS
     #[arg(long, default_value_t, value_parser = Profile::parse_argument)]
     pub profile: Profile,
+    #[command(flatten)]
+    pub topology: Topology,
     /// The range proofs of the network to start
     #[arg(long, value_name = "SCHEME", default_value_t)]
     pub proof_scheme: ProofScheme,
@@ -35,7 +37,7 @@ pub struct ReplayArguments {
     #[command(flatten)]
     new_network: NewNetworkArguments,
     /// Use the running network in this directory instead of starting one
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "proof_scheme"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["profile", "site_count", "proof_scheme"])]
     network: Option<PathBuf>,
     /// Divide the workload's times by this factor, but no window, timeout or quote delay
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, allow_negative_numbers = true)]
@@ -54,15 +56,16 @@ pub struct ReplayArguments {
     table_options: vireo_tables::TableOptions,
 }
 
-// The replay itself runs on the main thread, and the workers carry deposits and the relays of partitions.
+// The replay itself runs on the main thread, and the workers carry deposits and the relays of consensus.
 #[tokio::main(worker_threads = 2)]
 pub async fn run_replay(arguments: ReplayArguments) -> Result<()> {
     let ReplayArguments { workload_directory, output, new_network, network, speed, .. } = arguments;
-    let NewNetworkArguments { profile, proof_scheme } = new_network;
+    let NewNetworkArguments { profile, topology, proof_scheme } = new_network;
     let network = network.map_or(NetworkChoice::New { profile, proof_scheme }, NetworkChoice::Running);
     let options = ReplayOptions {
         output_directory: output.clone(),
         network,
+        topology,
         speed,
         overload_policy: arguments.on_overload,
         has_history: !arguments.no_history,

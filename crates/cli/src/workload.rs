@@ -14,12 +14,18 @@ pub enum WorkloadCommand {
         output_directory: PathBuf,
         #[command(flatten)]
         options: GeneratorOptions,
+        /// Share of orders that are netted for T+1, and funded at the net need plus 5% of the rest
+        #[arg(long, default_value_t = 0.0)]
+        netted_fraction: f64,
+        /// Net orders only for this long. The later ones are immediate, and run beside the net settlement
+        #[arg(long, requires = "netted_fraction")]
+        netted_seconds: Option<u64>,
     },
 }
 
 pub fn run_command(command: WorkloadCommand) -> Result<()> {
-    let WorkloadCommand::Generate { output_directory, options } = command;
-    let workload = generate_workload(&options)?;
+    let WorkloadCommand::Generate { output_directory, options, netted_fraction, netted_seconds } = command;
+    let workload = generate_workload(&GeneratorOptions { netted_fraction, netted_seconds, ..options })?;
     workload.write(&output_directory)?;
     crate::output::print_text(&format!(
         "Wrote {} orders, {} members, {} instruments and {} holdings to {}",

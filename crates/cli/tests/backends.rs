@@ -25,6 +25,13 @@ challenge_floods = [{ at_ms = 0, duration_ms = 10000, fraction = 1.0, timing = {
 /// Assigns this CPU's backends to the nodes in turn, so that no quorum has only one. Returns a script that runs
 /// `node --config FILE` with that node's backend.
 fn write_node_launcher(directory: &TestDirectory) -> PathBuf {
+    // The first start adds the replicas' directories.
+    drop(
+        Runtime::new()
+            .unwrap()
+            .block_on(Network::start(&directory.get_path("net"), EXECUTABLE.as_ref()))
+            .unwrap(),
+    );
     let entries = fs::read_dir(directory.get_path("net/nodes")).unwrap();
     let node_directories = BTreeSet::from_iter(entries.map(|entry| entry.unwrap().path()));
     for (node_directory, backend) in node_directories.iter().zip(Backend::list_available().iter().cycle()) {

@@ -47,6 +47,38 @@ fn measure_one_rate_and_keep_only_the_report() {
     assert_eq!(fs::read_to_string(output_directory.join("report.html")).unwrap(), report);
 }
 
+/// The clients' active replica is paused, and later wiped.
+const TAKEOVER_SCENARIO: &str = r#"
+settlement_date = 2027-01-29
+challenge_window_ms = 1000
+response_window_ms = 5000
+quote_timeout_ms = 5000
+faults = [
+    { at_ms = 100, duration_ms = 1500, action = "pause", committee = "gateway", nodes = [2], replica = "active" },
+    { at_ms = 2500, duration_ms = 0, action = "wipe", committee = "gateway", nodes = [2], replica = "active" },
+]
+"#;
+
+/// The command itself fails if an order is lost, an event is repeated or a FIX number is reused.
+#[test]
+fn settle_every_order_of_each_api_across_takeovers() {
+    let directory = TestDirectory::new();
+    fs::write(directory.get_path("scenario.toml"), TAKEOVER_SCENARIO).unwrap();
+    let output = directory
+        .run_vireo("bench-api --api rest,fix --rounds 1 --rate 30 --seconds 4 --replica-count 3 --scenario scenario.toml");
+
+    assert_eq!(output.matches(" of gateway-client-0.").count(), 4, "{output}");
+    for api in ["rest", "fix"] {
+        let mut rows = output.lines().map(|line| line.split_whitespace().collect::<Vec<_>>());
+        let row = rows.find(|row| row.get(1) == Some(&api)).unwrap();
+        let [order_count, settled_count, worse_quote_count, gap_ms] =
+            [2, 3, 4, 5].map(|index| row[index].parse::<f64>().unwrap());
+        assert!(order_count > 0.0 && settled_count == order_count && worse_quote_count == 0.0, "{output}");
+        // An election takes at least this long.
+        assert!(gap_ms >= 150.0, "{output}");
+    }
+}
+
 #[test]
 fn refuse_invalid_options_before_writing_anything() {
     let directory = TestDirectory::new();

@@ -1,6 +1,8 @@
 //! Independent firms create and run one network at the command line. Each has its own directory and loopback
 //! address, and they exchange only published files.
 
+#[path = "ceremony/compromises.rs"]
+mod compromises;
 mod http;
 #[path = "ceremony/operation.rs"]
 mod operation;
@@ -195,12 +197,13 @@ fn check_each_key_has_one_copy(root: &Path) {
     let keys: Vec<_> = contents.iter().filter(|(_, path)| path.extension().unwrap() == "key").collect();
     assert_eq!(
         keys.len(),
-        34 + 5 + 2 + 4 + 2,
-        "nodes, operators, the bond and the price publisher, command keys and API keys"
+        38 + 5 + 2 + 4 + 2,
+        "processes, operators, the bond and the price publisher, command keys and API keys"
     );
     for (key, path) in keys {
         let copy_count = contents.iter().filter(|(content, _)| content.contains(key.trim())).count();
-        assert_eq!(copy_count, 1, "{}", path.display());
+        let is_of_replica = path.ends_with("node.key") && path.to_string_lossy().contains("nodes/gateway-");
+        assert_eq!(copy_count, if is_of_replica { 3 } else { 1 }, "{}", path.display());
     }
 }
 
@@ -288,7 +291,7 @@ fn settle_a_trade(client: &Firm, dealer: &Firm, custodian: &Firm) {
     let (runtime, endpoints) = (Runtime::new().unwrap(), Endpoints::load(&dealer.directory).unwrap());
     let (member, gateway) = (&endpoints.members[0], endpoints.get_node("gateway-dealer-0").unwrap());
     let api_key = SigningKey::from_secret(&read_key_file(&member.api_key_file).unwrap());
-    let config = ClientConfig::new(api_key, gateway.key, gateway.address.clone());
+    let config = ClientConfig::new(api_key, gateway.key, gateway.join_addresses());
     let dealer_client = runtime.block_on(GatewayClient::start(config)).unwrap();
     runtime.block_on(dealer_client.get_balances(member.id.clone(), height)).unwrap();
     runtime.spawn(async move {

@@ -68,9 +68,10 @@ impl SteppedNetwork {
 
     /// The settlement nodes have the first 16 `indexes`.
     fn set_offsets(&self, indexes: impl IntoIterator<Item = usize>, offset_seconds: i64) {
-        for index in indexes {
-            let config_file =
-                self.network.get_layout().get_config_file(&self.network.get_endpoints().nodes[index].name);
+        for process in
+            indexes.into_iter().flat_map(|index| self.network.get_endpoints().nodes[index].list_processes())
+        {
+            let config_file = self.network.get_layout().get_config_file(&process.name);
             let temporary_file = self.directory.get_path("offset");
             fs::write(&temporary_file, format!("{offset_seconds:+}\n")).unwrap();
             fs::rename(temporary_file, config_file.with_added_extension("offset")).unwrap();

@@ -1,4 +1,4 @@
-//! The runbook of `docs/recovery.md`, on real processes.
+//! The runbook of `docs/operating/recovery.md`, on real processes.
 #![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 mod support;
@@ -29,6 +29,8 @@ const SCENARIO: &str = "settlement_date = 2027-01-29\nchallenge_window_ms = 1000
 /// Any six consecutive indexes, which share a pack of proofs, include a survivor of either loss.
 const SIX_LOST_INDEXES: [usize; 6] = [1, 3, 6, 8, 11, 14];
 const TEN_LOST_INDEXES: [usize; 10] = [1, 2, 4, 5, 7, 8, 10, 11, 13, 14];
+/// Longer than a gateway trades without a write to its copies, as is any real recovery.
+const MIN_HALT_DURATION: Duration = Duration::from_secs(10);
 
 /// The settlement nodes of a test network. `processes` is dropped before the network's directory.
 struct Committee<'a> {
@@ -222,6 +224,7 @@ fn keep_every_receipt_after_six_and_ten_lost_disks() {
             committee.run_step("sign", &survivors);
             lost[..SETTLEMENT_QUORUM - survivors.len()].iter().for_each(|name| committee.sign_offline(name));
             committee.run_step("finish", &survivors);
+            thread::sleep(MIN_HALT_DURATION.saturating_sub(started_at.elapsed()));
             committee.start_nodes(&[survivors, new_nodes].concat());
             committee.wait_until_ready();
             test.wait_for_settlement();
@@ -311,15 +314,25 @@ fn halt_a_committee_from_backups_and_stop_a_gateway_at_its_second_history() {
     committee.run_step("sign", &names);
     committee.run_step("finish", &names);
     committee.start_nodes(&names);
-    let log_file = test.network.get_layout().get_log_file(GATEWAY);
-    let count_forks = || fs::read_to_string(&log_file).unwrap().matches("ledger_fork").count();
+    let count_forks = || test.read_logs(GATEWAY).matches("ledger_fork").count();
     wait_until(|| count_forks() > 0);
     test.network.kill_node(GATEWAY).unwrap();
     let previous_count = count_forks();
-    committee.start_nodes(&[GATEWAY.to_owned()]);
-    let gateway = &mut committee.processes.get_mut(GATEWAY).unwrap().0;
-    wait_until(|| gateway.try_wait().unwrap().is_some_and(|status| !status.success()));
-    assert!(count_forks() > previous_count, "the restarted gateway has not found the fork");
+    let replicas = ["", ".1", ".2"].map(|suffix| format!("{GATEWAY}{suffix}"));
+    committee.start_nodes(&replicas);
+    let mut has_failed = |name| {
+        committee
+            .processes
+            .get_mut(name)
+            .unwrap()
+            .0
+            .try_wait()
+            .unwrap()
+            .is_some_and(|status| !status.success())
+    };
+    // The third has no quorum.
+    wait_until(|| replicas.iter().filter(|name| has_failed(*name)).count() >= 2);
+    assert!(count_forks() >= previous_count + 2, "a restarted replica has not found the fork");
 }
 
 #[test]

@@ -17,7 +17,8 @@ fn pass_every_check_and_leave_nothing_behind() {
         "ClaimDefended",
         "ClaimRejected",
         "InstructionRefused",
-        "All 23 checks passed",
+        "SetSettled",
+        "All 27 checks passed",
     ] {
         assert!(stdout.contains(expected), "{expected:?} is missing from:\n{stdout}");
     }

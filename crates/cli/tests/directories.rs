@@ -23,11 +23,14 @@ fn create_directory() -> TestDirectory {
 fn find_a_node_whose_config_option_is_one_argument() {
     let test = create_directory().start_network();
     test.network.kill_node(GATEWAY).unwrap();
-    let mut command = test.create_command(&format!("node --config=net/nodes/{GATEWAY}/config.toml"));
-    let mut child = KillOnDrop(command.spawn().unwrap());
+    let mut children = ["", ".1", ".2"].map(|suffix| {
+        let mut command =
+            test.create_command(&format!("node --config=net/nodes/{GATEWAY}{suffix}/config.toml"));
+        KillOnDrop(command.spawn().unwrap())
+    });
     test.run_vireo("wallet balances");
     test.run_vireo("network down --directory net");
-    assert!(child.0.try_wait().unwrap().is_some());
+    assert!(children.iter_mut().all(|child| child.0.try_wait().unwrap().is_some()));
 }
 
 #[test]

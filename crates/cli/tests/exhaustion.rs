@@ -11,7 +11,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
 use serde_json::{Value, json};
-use support::{TIMEOUT, TestDirectory, wait_until};
+use support::{TIMEOUT, TestDirectory, TestNetwork, wait_until};
 use vireo_fix::codec::{Body, Header, MessageType, UtcTimestamp, tag};
 use vireo_harness::{
     network::Profile,
@@ -116,11 +116,11 @@ fn open_connections(address: &str, count: usize, bytes: &str) -> Vec<TcpStream> 
         .collect()
 }
 
-fn limit_gateway(directory: &TestDirectory, resource: Resource, maximum: u64) {
-    let status = directory.run_vireo("network status --directory net");
-    let row = status.lines().find(|row| row.starts_with(GATEWAY)).unwrap();
-    let process_id = Pid::from_raw(row.split_whitespace().nth(2).unwrap().parse().unwrap()).unwrap();
-    prlimit(Some(process_id), resource, Rlimit { current: Some(maximum), maximum: Some(maximum) }).unwrap();
+fn limit_gateway(test: &TestNetwork, resource: Resource, maximum: u64) {
+    for usage in test.network.measure_usage().iter().filter(|usage| usage.name.starts_with(GATEWAY)) {
+        let process_id = Pid::from_raw(usage.process_id.unwrap());
+        prlimit(process_id, resource, Rlimit { current: Some(maximum), maximum: Some(maximum) }).unwrap();
+    }
 }
 
 #[test]
@@ -129,18 +129,18 @@ fn save_a_publication_while_idle_connections_exceed_the_limit_on_open_files() {
     let directory = TestDirectory::new();
     directory.create_network(&create_sandbox_spec(Profile::Small));
     let test = directory.start_network();
-    let layout = test.network.get_layout();
     limit_gateway(&test, Resource::Nofile, MAX_FILE_COUNT as u64);
     let _connections = open_connections(&Member::load(&test, "client-1").rest_address, MAX_FILE_COUNT, "");
     let read_file = |path| fs::read_to_string(path).unwrap_or_default();
-    wait_until(|| read_file(layout.get_log_file(GATEWAY)).contains("cannot accept a connection"));
+    wait_until(|| test.read_logs(GATEWAY).contains("cannot accept a connection"));
 
     fs::write(test.get_path("prices.csv"), "instrument_id,reference_price\nEURUSD,1.1001\n").unwrap();
     test.run_vireo("market publish-prices --prices prices.csv");
 
     wait_until(|| {
         test.network.check_processes().unwrap();
-        read_file(layout.get_data_directory(GATEWAY).join("market-updates.json")).contains("publication")
+        let directories = test.network.list_data_directories(GATEWAY).unwrap();
+        directories.iter().all(|path| read_file(path.join("market-updates.json")).contains("publication"))
     });
 }
 

@@ -87,6 +87,46 @@ fn keep_every_promise_with_slow_nodes() {
     check_halt(&output, faults[3].started_ms, faults[3].ended_ms);
 }
 
+/// Gateway 0 has the busiest dealer, and gateway 2 the clients. Both have a replica at site 0.
+const REPLICA_SCENARIO: &str = r#"
+settlement_date = 2027-01-29
+challenge_window_ms = 2000
+response_window_ms = 5000
+quote_timeout_ms = 5000
+sites = { count = 4, round_trip_ms = 30 }
+faults = [
+    { at_ms = 1000, duration_ms = 2000, action = "pause", committee = "gateway", nodes = [0], replica = "active" },
+    { at_ms = 1000, duration_ms = 1000, action = "wipe", committee = "gateway", nodes = [2], replica = "active" },
+    { at_ms = 5000, duration_ms = 2000, action = "partition", committee = "gateway", nodes = [0], replica = "active" },
+    { at_ms = 5000, duration_ms = 0, action = "kill", committee = "gateway", nodes = [2] },
+    { at_ms = 5000, duration_ms = 0, action = "rollback", committee = "gateway", nodes = [2], replica = "active" },
+    { at_ms = 9000, duration_ms = 11000, action = "partition", committee = "all", site = 0 },
+    { at_ms = 9000, duration_ms = inf, action = "kill", committee = "settlement", nodes = [1] },
+    { at_ms = 17000, duration_ms = 0, action = "kill", committee = "gateway", nodes = [2], replica = "active" },
+]
+"#;
+
+#[test]
+fn settle_every_order_at_the_best_quote_across_takeovers_and_a_lost_site() {
+    let directory = TestDirectory::new();
+    directory.run_vireo(
+        "workload generate workload --dealers 4 --clients 8 --instruments 20 --rate 10 --seconds 20",
+    );
+    fs::write(directory.get_path("workload/scenario.toml"), REPLICA_SCENARIO).unwrap();
+    directory.check_error("replay workload --output output --site-count 3", 2, "must equal --site-count 3");
+    directory.run_vireo("replay workload --output output --replica-count 3");
+    directory.run_vireo("check output");
+
+    let summary: Summary = serde_json::from_str(&directory.read_file("output/summary.json")).unwrap();
+    assert_eq!((summary.best_quote_share, &summary.injected.recovery_error), (Some(1.0), &None), "{summary}");
+    let nodes: Vec<_> = summary.injected.faults.iter().map(|fault| &fault.nodes[..]).collect();
+    assert_eq!(nodes.iter().map(|names| names.len()).collect::<Vec<_>>(), [1, 1, 1, 1, 1, 15, 1, 1]);
+    assert!(nodes[0][0].starts_with("gateway-dealer-0.") && nodes[3] == ["gateway-client-0"], "{nodes:?}");
+    // Lower bounds hold on any machine: an election takes 150 ms, and an order crosses between sites 8 times.
+    assert!(summary.longest_acknowledgement_gap_ms >= 150.0, "{summary}");
+    assert!(summary.latency_ms["optimistic_overhead"].p50 >= 8.0 * 15.0, "{summary}");
+}
+
 /// Checks that the ledger accepted each order of the period of `fault` after `min_latency_ms` or after that period.
 fn check_min_latency(output: &Path, fault: &AppliedFault, min_latency_ms: u64) {
     for (time_ms, accepted_ms, row) in list_acceptance_times(output, fault.started_ms, fault.ended_ms) {

@@ -1,5 +1,12 @@
 //! QuickFIX trades as a client and as a dealer, with dictionary validation, through restarts of both gateways.
 
+mod http;
+#[path = "fix/netting.rs"]
+mod netting;
+mod support;
+#[path = "fix/takeover.rs"]
+mod takeover;
+
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
@@ -10,12 +17,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use netting::{NETTING_PRICES, list_unheld_bonds, settle_netted_trades};
 use rustix::process::{Pid, Signal, kill_process};
 use vireo_harness::{
     network::{Network, NetworkSpec, Profile, create_network},
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
-use vireo_runtime::{NodeConfig, read_toml};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
 const EXAMPLE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/fix");
@@ -110,18 +117,27 @@ fn run_command(directory: &Path, command_line: &str) {
     );
 }
 
-fn show_cover_prices(directory: &Path) {
+fn compile_engine(directory: &Path) -> PathBuf {
+    fs::copy(format!("{EXAMPLE_DIRECTORY}/member.cpp"), directory.join("member.cpp")).unwrap();
+    run_command(
+        directory,
+        "g++ -std=c++14 -Wno-deprecated member.cpp -o member -lquickfix -lssl -lcrypto -pthread",
+    );
+    directory.join("member")
+}
+
+fn apply_change(directory: &Path, change: &str) {
     let run_change = |arguments: &str| {
         run_command(directory, &format!("env VIREO_NETWORK=network ./vireo change {arguments}"))
     };
-    std::os::unix::fs::symlink(EXECUTABLE, directory.join("vireo")).unwrap();
-    run_change("propose --output covers.json show-cover-prices");
+    let file = format!("{}.json", change.replace(' ', "-"));
+    run_change(&format!("propose --output {file} {change}"));
     for index in 0..3 {
         run_change(&format!(
-            "sign covers.json --key network/keys/operator-{index}.key --genesis network/genesis.json --yes"
+            "sign {file} --key network/keys/operator-{index}.key --genesis network/genesis.json --yes"
         ));
     }
-    run_change("submit covers.json");
+    run_change(&format!("submit {file}"));
 }
 
 fn get_gateway(network: &Network, member: &str) -> String {
@@ -136,13 +152,10 @@ fn get_gateway(network: &Network, member: &str) -> String {
 }
 
 fn enable_tls(network: &Network, member: &str, directory: &Path) -> anyhow::Result<()> {
-    let path = network.get_layout().get_config_file(&get_gateway(network, member));
-    let config = NodeConfig {
-        tls_certificate_file: Some(directory.join("certificate.pem")),
-        tls_key_file: Some(directory.join("key.pem")),
-        ..read_toml(&path)?
-    };
-    Ok(fs::write(path, toml::to_string(&config)?)?)
+    Ok(vireo_ceremony::configure_node(network.get_layout(), &get_gateway(network, member), |config| {
+        config.tls_certificate_file = Some(directory.join("certificate.pem"));
+        config.tls_key_file = Some(directory.join("key.pem"));
+    })?)
 }
 
 fn write_settings(network: &Network, member: &str, directory: &Path, extra_settings: &str) -> PathBuf {
@@ -152,7 +165,8 @@ fn write_settings(network: &Network, member: &str, directory: &Path, extra_setti
         .iter()
         .find(|endpoint| endpoint.member_id.as_str() == member)
         .unwrap();
-    let ((host, port), token) = (endpoint.fix_address.split_once(':').unwrap(), endpoint.token.expose_text());
+    let ((host, port), token) =
+        (endpoint.fix_address.split_once(':').unwrap(), endpoint.fix_token.as_ref().unwrap().expose_text());
     let settings = fs::read_to_string(format!("{EXAMPLE_DIRECTORY}/session.cfg")).unwrap();
     let path = directory.join(format!("{member}.cfg"));
     // A later setting replaces an earlier one.
@@ -170,17 +184,15 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let (directory, network_directory) =
         (temporary_directory.path(), temporary_directory.path().join("network"));
-    fs::copy(format!("{EXAMPLE_DIRECTORY}/member.cpp"), directory.join("member.cpp")).unwrap();
-    run_command(
-        directory,
-        "g++ -std=c++14 -Wno-deprecated member.cpp -o member -lquickfix -lssl -lcrypto -pthread",
-    );
+    let program = compile_engine(directory);
+    std::os::unix::fs::symlink(EXECUTABLE, directory.join("vireo")).unwrap();
     run_command(
         directory,
         "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem",
     );
     // An auction closes as soon as its dealers have answered, so the long timeout only covers a slow machine.
-    let spec = NetworkSpec { quote_timeout_ms: 10_000, ..create_sandbox_spec(Profile::Small) };
+    let mut spec = NetworkSpec { quote_timeout_ms: 10_000, ..create_sandbox_spec(Profile::Small) };
+    list_unheld_bonds(&mut spec);
     create_network(&network_directory, &spec, Path::new(EXECUTABLE)).await.unwrap();
     let prepare = |network: &mut Network| enable_tls(network, CLIENT, directory);
     let (network, ()) =
@@ -196,11 +208,13 @@ async fn trade_with_quickfix_through_gateway_restarts() {
         directory.display(),
         String::from_utf8(dictionary.stdout).unwrap()
     );
-    let program = directory.join("member");
     let mut client =
         Engine::start(&program, &write_settings(&network, CLIENT, directory, &client_settings), &[]);
-    let mut dealer =
-        Engine::start(&program, &write_settings(&network, DEALER, directory, ""), &DEALER_PRICES);
+    let mut dealer = Engine::start(
+        &program,
+        &write_settings(&network, DEALER, directory, ""),
+        &[DEALER_PRICES, NETTING_PRICES].concat(),
+    );
     client.wait_for_messages("35=A", 1);
     dealer.wait_for_messages("35=A", 1);
 
@@ -241,6 +255,7 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     network.restart_node(&dealer_gateway).unwrap();
     dealer.wait_for_messages(&format!("35=AK|{FX_TERMS}"), 1);
     network.wait_until_ready().await.unwrap();
+    let first_booking_time = Instant::now() + Duration::from_millis(spec.quote_timeout_ms + 9_000);
     let legs = "555=2|600=[N/A]|602=ZZ0000000016|624=2|687=5000|600=EUR/USD|624=1|687=4000";
     client.send_message(&format!("35=AB|11=package|55=[N/A]|54=B|{legs}|40=1|20001=P|{ONE_DEALER}"));
     client.wait_for_messages("35=AK|11=package", 2);
@@ -293,7 +308,7 @@ async fn trade_with_quickfix_through_gateway_restarts() {
     dealer.wait_for_messages("35=AK|54=2|15=EUR|80=919540.23|6=1.0875|119=1000000.00|120=USD", 1);
 
     assert_eq!(dealer.count_messages("694=4"), 0);
-    show_cover_prices(directory);
+    apply_change(directory, "show-cover-prices");
     let both_dealers = "453=2|448=dealer-1|452=35|448=auto-dealer-1|452=35";
     client.send_message(&format!("35=D|11=cover|55=GBP/USD|54=2|38=1000|40=1|{both_dealers}"));
     let legs = "555=2|600=GBP/USD|624=2|687=1000|600=EUR/USD|624=1|687=1000";
@@ -305,6 +320,10 @@ async fn trade_with_quickfix_through_gateway_restarts() {
         };
         assert!(dealer.messages.iter().any(has_prices), "{:#?}", dealer.messages);
     }
+
+    // A restarted gateway books nothing for the quote timeout plus 9 s.
+    tokio::time::sleep_until(first_booking_time.into()).await;
+    settle_netted_trades(&network, directory, &mut client, &mut dealer).await;
 
     // A dealer that stayed silent would make the reason `quote_timeout`.
     dealer.kill_process();

@@ -144,7 +144,7 @@ fn restore_lost_nodes(test: &TestNetwork) {
     for name in RESTORED_NODES {
         test.network.kill_node(name).unwrap();
         let lost = NodeConfig::load(test.network.get_layout().get_config_file(name)).unwrap();
-        fs::remove_dir_all(lost.data_directory).unwrap();
+        test.delete_data(name);
         for path in [Some(lost.key_file), lost.key_share_file, lost.members_file].into_iter().flatten() {
             fs::remove_file(path).unwrap();
         }
@@ -176,7 +176,8 @@ fn archive_and_prune(test: &TestNetwork) {
     let archive = "history archive --output archive --key-file archiver.key";
     let follower = KillOnDrop(test.create_command(&format!("{archive} --follow")).spawn().unwrap());
     wait_until(|| test.read_lowest_height("pruned_height") >= traded_height);
-    assert_eq!(test.read_json(&format!("audit archive {GENESIS}"), 0)["trade_count"], 3);
+    let first_audit = test.read_json(&format!("audit archive --state audit {GENESIS}"), 0);
+    assert_eq!(first_audit["trade_count"], 3);
     drop(follower);
     wait_until(|| test.list_files("net/nodes").iter().all(|path| path.extension() != Some("pack".as_ref())));
     test.settle_trade("pruned");
@@ -189,6 +190,8 @@ fn archive_and_prune(test: &TestNetwork) {
     for history in ["whole.bin", "archive"] {
         assert_eq!(test.read_json(&format!("audit {history} {GENESIS}"), 0)["trade_count"], 4);
     }
+    let resumed = test.read_json(&format!("audit archive --state audit {GENESIS}"), 0);
+    assert_eq!([&resumed["trade_count"], &resumed["resumed_height"]], [&4.into(), &first_audit["height"]]);
     test.run_vireo("wallet export-seed --output seed.key");
     let restored = test.read_json("wallet restore --seed-file seed.key", 0);
     let bond = restored["balances"].as_array().unwrap().iter().find(|row| row["asset"] == "ZZ0000000016");

@@ -11,7 +11,10 @@ use std::{
 use serde_json::{Value, json};
 use vireo_ceremony::LoadMarket;
 use vireo_crypto::SigningKey;
-use vireo_gateway::api::{ClientConfig, EventKind, GatewayClient, MemberEvent, StreamItem};
+use vireo_gateway::{
+    AUCTION_DIRECTORY,
+    api::{ClientConfig, EventKind, GatewayClient, MemberEvent, StreamItem},
+};
 use vireo_harness::network::{NetworkSpec, Profile};
 use vireo_runtime::read_key_file;
 use vireo_workload::Workload;
@@ -68,7 +71,7 @@ impl TestNetwork {
         let (gateway, api_key) =
             (endpoints.get_node(&member.gateway).unwrap(), read_key_file(&member.api_key_file).unwrap());
         let config =
-            ClientConfig::new(SigningKey::from_secret(&api_key), gateway.key, gateway.address.clone());
+            ClientConfig::new(SigningKey::from_secret(&api_key), gateway.key, gateway.join_addresses());
         let client = self.runtime.block_on(GatewayClient::start(config)).unwrap();
         self.runtime.block_on(client.get_balances(member.id.clone(), height)).unwrap();
         self.runtime.spawn(async move {
@@ -120,6 +123,7 @@ fn trade_reconcile_restore_and_audit() {
     pay_and_reconcile_supply(&test, statement_height);
     restore_without_the_gateway(&test);
     export_evidence(&test);
+    disclose_a_trade_whose_notice_is_written_late(&test);
     test.network.stop().unwrap();
     verify_evidence_offline(&test);
     test.check_error(
@@ -285,6 +289,21 @@ fn export_evidence(test: &TestNetwork) {
     test.run_vireo("trade disclose --order A1 --output trade.json");
     test.run_vireo("trade disclose --order=-1 --output package.json");
     test.run_vireo("history export --output history.bin");
+}
+
+fn disclose_a_trade_whose_notice_is_written_late(test: &TestNetwork) {
+    let member =
+        test.network.get_endpoints().members.iter().find(|member| member.id.as_str() == "C1").unwrap();
+    let archive = test.network.list_data_directories(&member.gateway).unwrap()[0].join(AUCTION_DIRECTORY);
+    fs::create_dir(test.get_path("late")).unwrap();
+    let arguments = "trade disclose --order A1 --auctions late --output late.json";
+    let mut command = test.create_command(arguments).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    fs::hard_link(archive.join("0000000000.segment"), test.get_path("late/0000000000.segment")).unwrap();
+
+    assert!(command.wait().unwrap().success());
+    let verify = |path| format!("trade verify {path} --genesis net/genesis.json --market net/market.json");
+    assert_eq!(test.run_vireo(&verify("late.json")), test.run_vireo(&verify("trade.json")));
 }
 
 fn verify_evidence_offline(test: &TestNetwork) {

@@ -21,7 +21,7 @@ use self::http::{create_console_url, fetch_text, fetch_url, get_metrics_url};
 
 use self::support::{EXECUTABLE, TIMEOUT, TestDirectory};
 
-const MANUAL: &str = include_str!("../../../docs/monitoring.md");
+const MANUAL: &str = include_str!("../../../docs/operating/monitoring.md");
 const ALERT_RULES: &str = include_str!("../../../deploy/prometheus/alerts.yml");
 const UNTRUSTED_PEERS: &str = r#"vireo_transport_peers{trust="untrusted"}"#;
 
@@ -36,9 +36,23 @@ fn retry_until_success<T>(mut check: impl FnMut() -> Result<T>) -> Result<T> {
     }
 }
 
+/// Returns the URL of the node's metrics, which for a gateway are those of its active replica.
+fn find_metrics_url<'a>(network: &'a Network, name: &str) -> Result<&'a str> {
+    let is_active = |url: &&str| {
+        fetch_text(url).is_ok_and(|text| text.contains(r#"vireo_replica_state{state="active"} 1"#))
+    };
+    let mut urls = network
+        .get_endpoints()
+        .get_node(name)?
+        .replicas
+        .iter()
+        .filter_map(|replica| replica.metrics_url.as_deref());
+    urls.find(is_active).map_or_else(|| get_metrics_url(network, name), Ok)
+}
+
 /// Returns each value by its name and labels.
 fn scrape_node(network: &Network, name: &str) -> Result<BTreeMap<String, f64>> {
-    let text = fetch_text(get_metrics_url(network, name)?)?;
+    let text = fetch_text(find_metrics_url(network, name)?)?;
     let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
     samples.map(|(series, value)| Ok((series.to_owned(), value.parse()?))).collect()
 }
@@ -52,7 +66,7 @@ fn wait_for_value(network: &Network, name: &str, series: &str, expected: f64) ->
 }
 
 fn fetch_health(network: &Network, name: &str, path: &str) -> Result<(u16, String)> {
-    fetch_url(&get_metrics_url(network, name)?.replace("/metrics", path))
+    fetch_url(&find_metrics_url(network, name)?.replace("/metrics", path))
 }
 
 fn fetch_console(network: &Network, path: &str) -> Result<Value> {
@@ -86,7 +100,7 @@ fn check_exported_names(network: &Network) -> Result<()> {
         exported.iter().filter(|name| !is_histogram_part(name)).map(|name| name.trim_end_matches("_bucket"));
     let (families, documented) = (families.collect::<BTreeSet<_>>(), list_metric_names(MANUAL));
     let differences: Vec<_> = families.symmetric_difference(&documented).collect();
-    assert!(differences.is_empty(), "docs/monitoring.md and the nodes differ in {differences:?}");
+    assert!(differences.is_empty(), "docs/operating/monitoring.md and the nodes differ in {differences:?}");
     Ok(())
 }
 
@@ -242,6 +256,6 @@ fn give_each_alert_rule_a_runbook_entry() {
     assert!(!alerts.is_empty());
     assert_eq!(alerts, entries);
     let links: Vec<_> =
-        alerts.iter().map(|alert| format!("docs/monitoring.md#{}", alert.to_lowercase())).collect();
+        alerts.iter().map(|alert| format!("docs/operating/monitoring.md#{}", alert.to_lowercase())).collect();
     assert_eq!(list_values("runbook: ").collect::<Vec<_>>(), links);
 }

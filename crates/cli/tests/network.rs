@@ -93,13 +93,13 @@ async fn request_max_height(directory: &NetworkDirectory) -> u64 {
 }
 
 fn list_addresses(endpoints: &Endpoints) -> BTreeSet<String> {
-    endpoints.create_address_book().into_values().collect()
+    endpoints.list_processes().iter().map(|process| process.address.to_owned()).collect()
 }
 
 #[tokio::test]
 async fn start_stop_and_resume_a_network() {
     let directory = NetworkDirectory::new();
-    assert!(directory.run_successfully("up").starts_with("Created the small network: 49 processes"));
+    assert!(directory.run_successfully("up").starts_with("Created the small network: 55 processes"));
     assert!(directory.run_successfully("status").ends_with("49 of 49 nodes are ready\n"));
     let (endpoints, height) = (directory.load_endpoints(), request_max_height(&directory).await);
     assert!(endpoints.nodes.iter().all(|node| node.address.starts_with("127.0.0.1:")));
@@ -108,8 +108,8 @@ async fn start_stop_and_resume_a_network() {
     Network::attach(directory.get_path()).unwrap().kill_node("decision-1-3").unwrap();
     assert!(directory.run_unsuccessfully("status", &[], 1).ends_with("48 of 49 nodes are ready\n"));
     directory.run_successfully("up");
-    assert_eq!(directory.count_processes(), 49);
-    assert_eq!(directory.run_successfully("down"), "Stopped 49 processes\n");
+    assert_eq!(directory.count_processes(), 55);
+    assert_eq!(directory.run_successfully("down"), "Stopped 55 processes\n");
     assert_eq!(directory.count_processes(), 0);
     assert_eq!(directory.run_successfully("down"), "Stopped 0 processes\n");
 
@@ -131,7 +131,7 @@ fn run_two_networks_side_by_side() {
     });
     assert!(list_addresses(&first.load_endpoints()).is_disjoint(&list_addresses(&second.load_endpoints())));
     first.run_successfully("down");
-    assert_eq!((first.count_processes(), second.count_processes()), (0, 49));
+    assert_eq!((first.count_processes(), second.count_processes()), (0, 55));
     second.run_successfully("status");
 }
 
@@ -210,11 +210,11 @@ async fn leave_no_process_after_an_interrupt() {
     let directory = NetworkDirectory::new();
     directory.create_network().await;
     // One node blocks on opening its key file, so the network cannot become ready.
-    let key_file = directory.get_path().join("nodes/issuer-0/node.key");
+    let key_file = directory.get_path().join("nodes/challenger-0/node.key");
     fs::remove_file(&key_file).unwrap();
     assert!(Command::new("mkfifo").arg(key_file).status().unwrap().success());
     let mut launcher = directory.create_command("up").stderr(Stdio::null()).spawn().unwrap();
-    wait_until(|| directory.count_processes() == 49);
+    wait_until(|| directory.count_processes() == 55);
     kill_process(Pid::from_child(&launcher), Signal::INT).unwrap();
     assert_eq!(launcher.wait().unwrap().code(), Some(1));
     assert_eq!(directory.count_processes(), 0);
@@ -232,7 +232,7 @@ async fn leave_no_process_after_the_owner_is_killed() {
     let mut owner = Command::new(std::env::current_exe().unwrap());
     owner.args(["--exact", "leave_no_process_after_the_owner_is_killed"]).stdout(Stdio::null());
     let mut owner = owner.env(OWNER_DIRECTORY_VARIABLE, directory.get_path()).spawn().unwrap();
-    wait_until(|| directory.count_processes() == 49);
+    wait_until(|| directory.count_processes() == 55);
     owner.kill().unwrap();
     owner.wait().unwrap();
     wait_until(|| directory.count_processes() == 0);
@@ -305,13 +305,13 @@ fn stop_a_node_whose_disk_is_full_and_resume_it_later() {
     prlimit(Some(node), Resource::Fsize, Rlimit { current: limit, maximum: limit }).unwrap();
 
     let deadline = Instant::now() + TIMEOUT;
-    while directory.count_processes() == 49 {
+    while directory.count_processes() == 55 {
         assert!(Instant::now() < deadline, "the node must stop");
         sleep(Duration::from_millis(100));
     }
     let log = fs::read_to_string(node_directory.join("node.log")).unwrap();
     assert!(log.contains("File too large") || log.contains("FileTooLarge"), "{log}");
-    assert_eq!(directory.count_processes(), 48);
+    assert_eq!(directory.count_processes(), 54);
 
     directory.run_successfully("down");
     directory.run_successfully("up");

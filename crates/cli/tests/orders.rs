@@ -36,13 +36,15 @@ impl TestNetwork {
         self.read_json(&format!("order submit --id {order_id} {TERMS} {options}"), expected_status)[0].take()
     }
 
-    /// Kills the gateway, and starts it on the data in the directory `copy`, or on none.
+    /// Kills the gateway, and starts each replica on its data in the directory `<copy>-<replica>`, or on none.
     fn replace_data(&self, copy: Option<&str>) {
-        let data_directory = self.network.get_layout().get_data_directory(GATEWAY);
         self.network.kill_node(GATEWAY).unwrap();
-        fs::remove_dir_all(&data_directory).unwrap();
-        if let Some(copy) = copy {
-            fs::rename(self.get_path(copy), data_directory).unwrap();
+        self.delete_data(GATEWAY);
+        for name in self.list_processes(GATEWAY) {
+            let data_directory = self.network.get_layout().get_data_directory(&name);
+            copy.inspect(|copy| {
+                fs::rename(self.get_path(&format!("{copy}-{name}")), data_directory).unwrap()
+            });
         }
         self.network.restart_node(GATEWAY).unwrap();
         self.runtime.block_on(self.network.wait_until_ready()).unwrap();
@@ -118,15 +120,13 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
     deposit("auto-dealer-1", "USD");
     test.run_vireo("order venues --set 1");
     test.submit_order("failed", &format!("{SELL} --no-wait"), 0);
-    let data_directory = test.network.get_layout().get_data_directory(GATEWAY);
-    assert!(
-        Command::new("cp")
-            .arg("-a")
-            .args([data_directory, test.get_path("copy")])
-            .status()
-            .unwrap()
-            .success()
-    );
+    test.network.pause_node(GATEWAY).and_then(|()| test.network.wait_until_paused(GATEWAY)).unwrap();
+    for name in test.list_processes(GATEWAY) {
+        let paths =
+            [test.network.get_layout().get_data_directory(&name), test.get_path(&format!("copy-{name}"))];
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    }
+    test.network.resume_node(GATEWAY).unwrap();
     test.submit_order("lost", SELL, 1);
     let mut cursor = "start".to_owned();
     // Failures become final in the order of their lease ends, which need not be the order of submission.
@@ -151,7 +151,9 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
 
     let arguments = format!("--config net/nodes/{GATEWAY}/config.toml --wrapping-key-file wrapping.key");
     test.run_vireo(&format!("backup export-keys {arguments} --output backup.keys"));
-    fs::remove_file(test.get_path(&format!("net/nodes/{GATEWAY}/venues.json"))).unwrap();
+    for name in test.list_processes(GATEWAY) {
+        fs::remove_file(test.network.get_layout().get_node_directory(&name).join("venues.json")).unwrap();
+    }
     test.run_vireo(&format!("backup import-keys backup.keys {arguments}"));
     test.replace_data(None);
     assert!(test.run_vireo("order venues").ends_with("venues: 1\n"));
@@ -174,7 +176,7 @@ fn refuse_to_back_up_or_start_a_gateway_whose_log_lacks_its_first_segment() {
     }
     test.run_with_status(&format!("node --config net/nodes/{GATEWAY}/config.toml"), 1);
     let log = fs::read_to_string(test.network.get_layout().get_log_file(GATEWAY)).unwrap();
-    assert!(log.contains("log/0000000000.segment is missing"), "{log}");
+    assert!(log.contains("log/0000000000.segment: No such file"), "{log}");
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn hide_a_node_from_its_own_user_and_still_account_for_it() {
     assert_eq!(read_root(&node), "");
     // The node's relative path also exists in this other directory.
     assert_ne!(UserDirectory::start_network().read_status_row()[2], row[2]);
-    assert_eq!(directory.read_output("./vireo network down --directory net"), "Stopped 34 processes\n");
+    assert_eq!(directory.read_output("./vireo network down --directory net"), "Stopped 38 processes\n");
 }
 
 #[test]

@@ -6,6 +6,8 @@ mod bond_conventions;
 mod http;
 #[path = "reconfiguration/market.rs"]
 mod market;
+#[path = "reconfiguration/netting.rs"]
+mod netting;
 #[path = "reconfiguration/reference_data.rs"]
 mod reference_data;
 #[path = "reconfiguration/rules.rs"]
@@ -220,7 +222,7 @@ fn replace_a_settlement_node_under_load() {
     firm_states.retain(|name, _| !states.contains_key(name));
     assert_eq!(firm_states.into_values().collect::<Vec<_>>(), ["ready"]);
 
-    assert_eq!(test.run_vireo("network down --directory net"), "Stopped 49 processes\n");
+    assert_eq!(test.run_vireo("network down --directory net"), "Stopped 55 processes\n");
     assert!(new_node.0.wait().unwrap().success());
     let test = test.restart_network();
     let stopped_nodes = test.network.measure_usage().into_iter().filter(|usage| usage.process_id.is_none());

@@ -167,7 +167,7 @@ fn replay_the_sample_workload_past_the_independent_checker() {
     directory.run_python(tools_directory.join("check_replay.py"), arguments);
 
     let summary: Summary = serde_json::from_str(&directory.read_file("output/summary.json")).unwrap();
-    assert_eq!((summary.settled_count, summary.process_count, summary.best_quote_share), (40, 49, Some(1.0)));
+    assert_eq!((summary.settled_count, summary.process_count, summary.best_quote_share), (40, 55, Some(1.0)));
     assert!(summary.cpu_ms_per_trade["settlement"] > 0.0 && summary.peak_memory_bytes["gateway"] > 0);
     check_history(&directory.get_path("output/history.jsonl"), 40);
     assert!(directory.get_path("output/nodes/decision-1-6").is_dir());
@@ -190,6 +190,82 @@ fn settle_once_when_replayed_twice_on_a_running_network() {
 
     directory.edit_file("workload/instruments.csv", ",4,2,", ",5,2,");
     directory.check_error("replay workload --output third --network network", 2, "instrument NOTE");
+}
+
+/// A dealer without holdings sells a bond for T+1 and buys it from another client. A third trade is for a later date.
+const NETTED_FILES: [(&str, &str); 4] = [
+    ("holdings.csv", "member_id,asset,amount\nC1,USD,6000000\nC2,NOTE,5000000\n"),
+    (
+        "credit.csv",
+        "member_id,counterparty_id,currency,max_open_value,max_tenor_days\n\
+         C1,EMPTY,USD,6000000,7\nEMPTY,C1,USD,6000000,7\nC2,EMPTY,USD,6000000,7\nEMPTY,C2,USD,6000000,7\n",
+    ),
+    (
+        "orders.csv",
+        "order_id,line,time_ms,client_id,instrument_id,side,quantity,limit_price,mode,path_count,tenor,settlement_date\n\
+         buy,1,0,C1,NOTE,buy,5000000,,netted,1,,2027-02-01\n\
+         sell,1,0,C2,NOTE,sell,5000000,,netted,1,,2027-02-01\n\
+         forward,1,0,C1,NOTE,buy,1000,,netted,1,,2027-02-03\n",
+    ),
+    (
+        "quotes.csv",
+        "order_id,line,dealer_id,price,delay_ms\nbuy,1,EMPTY,100,0\nsell,1,EMPTY,99.9,0\nforward,1,EMPTY,100,0\n",
+    ),
+];
+
+#[test]
+fn settle_netted_orders_after_a_roll_and_report_them() {
+    let (_lock, directory) = (lock_machine(), TestDirectory::with_workload());
+    for (file_name, text) in NETTED_FILES {
+        fs::write(directory.get_path("workload").join(file_name), text).unwrap();
+    }
+    directory.edit_file(
+        "workload/scenario.toml",
+        "= 4000",
+        "= 4000\n[[rolls]]\nat_ms = 2000\ndate = 2027-02-01",
+    );
+    directory.run_vireo("replay workload --output network --profile 1x1x1 --replica-count 1");
+    let statuses = directory.read_file("network/obligations.csv");
+    let statuses = Vec::from_iter(statuses.lines().skip(1).map(|line| line.split(',').nth(2).unwrap()));
+    assert_eq!(statuses, ["settled", "settled", "scheduled"]);
+    assert!(directory.read_file("network/balances.csv").contains("EMPTY,USD,5000.00\n"));
+    assert!(directory.run_vireo("check network").contains("3 booked trades"));
+
+    let _network = NetworkGuard(&directory);
+    directory.run_vireo("network up --directory network");
+    let run_as_client =
+        |arguments: &str| directory.run_vireo(&format!("{arguments} --network network --member C1"));
+    run_as_client("statement --output statement --gateway-orders --confirmations");
+    let obligations = directory.read_file("statement/obligations.csv");
+    assert!(
+        obligations.contains("\nbuy,1,") && obligations.contains(",5000000.00,5042222.22,USD,settled,"),
+        "{obligations}"
+    );
+    assert!(run_as_client("trade list").contains("booked"));
+    run_as_client("wallet export-seed --output seed.key");
+    let restored = directory.read_json("wallet restore --seed-file seed.key --network network", 0);
+    assert_eq!(restored["open_obligations"][0]["settlement_date"], "2027-02-03");
+    for (order_id, expected_event) in [("buy", "obligation_settled"), ("forward", "trade_booked")] {
+        run_as_client(&format!("receipt export --order {order_id} --output {order_id}.json"));
+        let receipt =
+            directory.read_json(&format!("receipt verify {order_id}.json --genesis network/genesis.json"), 0);
+        assert_eq!(receipt["event"], expected_event);
+    }
+    let [mut forged, settled] = ["forward.json", "buy.json"]
+        .map(|name| serde_json::from_str::<serde_json::Value>(&directory.read_file(name)).unwrap());
+    forged["inclusion"] = settled["inclusion"].clone();
+    fs::write(directory.get_path("forged.json"), forged.to_string()).unwrap();
+    directory.check_error(
+        "receipt verify forged.json --genesis network/genesis.json",
+        1,
+        "NOT a valid receipt",
+    );
+    run_as_client("trade disclose --order buy --output trade.json");
+    let trade = directory
+        .read_json("trade verify trade.json --genesis network/genesis.json --market network/market.json", 0);
+    assert_eq!([&trade["lines"][0]["mode"], &trade["quotes"][0]["outcome"]], ["netted", "won"]);
+    directory.run_vireo("history export --output history.bin --network network");
+    assert_eq!(directory.read_json("audit history.bin --genesis network/genesis.json", 0)["trade_count"], 3);
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn show_only_the_members_own_sequence_in_each_receipt() {
     }
 
     let node = test.network.get_endpoints().get_node("gateway-client-0").unwrap();
-    let config = ClientConfig::new(node.read_operator_key().unwrap(), node.key, node.address.clone());
+    let config = ClientConfig::new(node.read_operator_key().unwrap(), node.key, node.join_addresses());
     let client = test.runtime.block_on(GatewayClient::start(config)).unwrap();
     let listed = test.runtime.block_on(client.list_receipts("client-2".parse().unwrap(), 0, 100)).unwrap();
     let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };

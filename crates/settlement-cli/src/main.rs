@@ -44,7 +44,7 @@ enum Command {
     /// Back up or restore the data or the keys of a node
     #[command(subcommand)]
     Backup(BackupCommand),
-    /// Restart a ledger that has lost more than five settlement disks, as docs/recovery.md describes
+    /// Restart a ledger that has lost more than five settlement disks, as docs/operating/recovery.md describes
     #[command(subcommand)]
     Recovery(recovery::RecoveryCommand),
 }

@@ -18,6 +18,7 @@ const CONFIDENTIAL_CRATES: &[&str] = &[
     "vireo-crypto",
     "vireo-kernel",
     "vireo-ledger-rules",
+    "vireo-lsm",
     "vireo-metrics",
     "vireo-protocol",
     "vireo-runtime",

@@ -8,33 +8,47 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import quote
 
 import httpx
 
-from vireo.errors import RECONNECT_DELAY_MS, ApiError
+from vireo.errors import RECONNECT_DELAY_MS, TRANSIENT_PROXY_STATUSES, ApiError
 from vireo.models import (
+    AuditEntry,
     Balances,
     Controls,
+    CreatedUser,
+    CreditLimit,
     Disclosure,
     Event,
     Exact,
+    Exposure,
+    Funding,
+    Holds,
     Instrument,
     Limits,
     Member,
     Mode,
+    Obligation,
+    ObligationReceipt,
+    ObligationStatus,
     Order,
     OrderLine,
     PriceRequest,
     Quote,
     Receipt,
+    Scope,
     Statement,
     Status,
+    Tenor,
     TradeReport,
+    User,
     format_exact,
 )
+from vireo.replicas import Replicas, UnreachableError
 from vireo.retry import retry_operation
 from vireo.stream import EVENT_ADAPTER, EventStream
 
@@ -42,6 +56,7 @@ _MAX_WAIT_MS = 30_000
 _HTTP_TIMEOUT = httpx.Timeout(60, connect=5)
 # A bounded pool would queue the kill switch behind long polls. The gateway limits each member.
 _HTTP_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+_CONNECTION_ERRORS = (httpx.NetworkError, httpx.TimeoutException, httpx.RemoteProtocolError, httpx.ProxyError)
 _PAGE_LIMIT = 1000
 _MAX_ANSWERS = 256
 
@@ -63,12 +78,15 @@ class _ProcessState:
     """What a forked child cannot inherit: it would read its parent's responses, or wait on a held lock."""
 
     http: httpx.Client
+    replicas: Replicas
     height_lock: threading.Lock = field(default_factory=threading.Lock)
     process_id: int = field(default_factory=os.getpid)
 
 
 class Client:
-    """Acts for the member that `token` names. Threads may share it, and a forked child connects anew.
+    """Acts as the user that `token` names. Threads may share it, and a forked child connects anew.
+
+    `url` is one URL, or that of each of the gateway's replicas. The client then follows a takeover.
 
     Every request is idempotent, so the client repeats one that is refused as overloaded or gets no answer,
     for up to `retry_timeout_s`. No read predates a receipt or an event that the client has returned:
@@ -77,30 +95,37 @@ class Client:
 
     def __init__(
         self,
-        url: str,
+        url: str | Sequence[str],
         token: str,
         *,
         ssl_context: ssl.SSLContext | None = None,
         retry_timeout_s: float = 60,
         min_height: int = 0,
     ) -> None:
-        self.url = url.rstrip("/")
+        self._urls = [item.rstrip("/") for item in ([url] if isinstance(url, str) else url)]
+        schemes = {httpx.URL(item).scheme for item in self._urls}
+        if len(schemes) != 1:
+            raise ValueError(f"url must be one or more URLs with the same scheme, got {url!r}")
         self.min_height = min_height
         self._headers = {"Authorization": f"Bearer {token}"}
-        has_tls = httpx.URL(self.url).scheme == "https"
         # httpx and websockets have different default trust stores.
-        self._ssl_context = (ssl_context or ssl.create_default_context()) if has_tls else None
+        self._ssl_context = (ssl_context or ssl.create_default_context()) if "https" in schemes else None
         self._retry_timeout_s = retry_timeout_s
         self._process_state = self._create_process_state()
 
     @classmethod
     def from_network(cls, directory: str | os.PathLike[str], member_id: str) -> Self:
-        """Takes the URL and the token from the `endpoints.json` that `vireo network up` has written."""
+        """Takes the URLs and the token from the `endpoints.json` that `vireo network up` has written."""
         path = Path(directory) / "endpoints.json"
         for gateway in json.loads(path.read_bytes())["gateways"]:
             if gateway["member_id"] == member_id:
-                return cls(gateway["rest_url"], gateway["token"])
+                return cls(gateway.get("rest_urls") or gateway["rest_url"], gateway["token"])
         raise ValueError(f"{path} has no member_id {member_id!r}")
+
+    @property
+    def url(self) -> str:
+        """The URL of the active replica."""
+        return self._get_replicas().find_active_url()
 
     def __enter__(self) -> Self:
         return self
@@ -127,13 +152,17 @@ class Client:
         *,
         dealers: Sequence[str] | None = None,
         mode: Mode = "proven",
+        tenor: Tenor | None = None,
         path_count: int = 1,
         reference: str = "",
         settlement_date: date | None = None,
         lifetime_ms: int | None = None,
         currency_values: Mapping[str, Exact] | None = None,
     ) -> Order:
-        """Returns once the order is durable. Repeating `order_id` returns the status of the original."""
+        """Returns once the order is durable. Repeating `order_id` returns the status of the original.
+
+        A "netted" order states its value date as `tenor` or `settlement_date`, and ends as "booked".
+        """
         body = {
             "order_id": order_id,
             "lines": [line.model_dump() for line in lines],
@@ -147,6 +176,7 @@ class Client:
                 {"currency": currency, "value": format_exact(value)}
                 for currency, value in (currency_values or {}).items()
             ],
+            **_omit_none({"tenor": tenor}),
         }
         parameters = _omit_none({"min_height": self.min_height or None})
         return self._parse_order(self._send_request("POST", "/v1/orders", body, parameters))
@@ -254,6 +284,67 @@ class Client:
     def set_venues(self, venues: Sequence[int] | None) -> None:
         self._send_request("PUT", "/v1/controls/venues", {"venues": venues})
 
+    def get_credit(self) -> list[CreditLimit]:
+        limits = self._send_request("GET", "/v1/controls/credit")["limits"]
+        return [CreditLimit.model_validate(limit) for limit in limits]
+
+    def set_credit(self, limits: Sequence[CreditLimit]) -> None:
+        """Replaces all the member's credit limits. An omitted counterparty keeps an entry with no credit."""
+        self._send_request("PUT", "/v1/controls/credit", {"limits": [limit.model_dump() for limit in limits]})
+
+    def get_holds(self) -> Holds:
+        return Holds.model_validate(self._send_request("GET", "/v1/controls/holds"))
+
+    def set_holds(self, holds: Holds) -> None:
+        """Replaces all the member's holds."""
+        self._send_request("PUT", "/v1/controls/holds", holds.model_dump())
+
+    def list_exposures(self) -> list[Exposure]:
+        return [Exposure.model_validate(item) for item in self._iterate_items("/v1/exposures")]
+
+    def iterate_obligations(
+        self,
+        *,
+        status: ObligationStatus | None = None,
+        counterparty: str | None = None,
+        due_date: date | None = None,
+    ) -> Iterator[Obligation]:
+        """Yields the open obligations, unless `status` is "settled" or "cancelled"."""
+        items = self._iterate_items(
+            "/v1/obligations",
+            status=status,
+            counterparty=counterparty,
+            due_date=due_date.isoformat() if due_date else None,
+        )
+        return map(self._parse_obligation, items)
+
+    def get_obligation(self, nullifier: str) -> Obligation:
+        """`nullifier` is that of the booked order or trade."""
+        return self._parse_obligation(self._read(f"/v1/obligations/{_escape_segment(nullifier)}"))
+
+    def get_obligation_receipt(self, nullifier: str) -> ObligationReceipt:
+        """The code is `not_found` until the obligation has settled."""
+        path = f"/v1/obligations/{_escape_segment(nullifier)}/receipt"
+        settlement = ObligationReceipt.model_validate(self._read(path))
+        self._record_height(settlement.receipt.height)
+        return settlement
+
+    def cancel_obligation(self, nullifier: str) -> Obligation:
+        """Proposes the cancellation, or accepts it if the counterparty has proposed it."""
+        return self._update_cancellation(nullifier, "cancel")
+
+    def accept_cancellation(self, nullifier: str) -> Obligation:
+        return self._update_cancellation(nullifier, "accept-cancellation")
+
+    def reject_cancellation(self, nullifier: str) -> Obligation:
+        return self._update_cancellation(nullifier, "reject-cancellation")
+
+    def get_funding(self, date: date | None = None) -> Funding:
+        """Covers the open obligations that are due by `date`, or by the business date."""
+        funding = Funding.model_validate(self._read("/v1/funding", date=date.isoformat() if date else None))
+        self._record_height(funding.complete.height)
+        return funding
+
     def get_balances(self) -> Balances:
         balances = Balances.model_validate(self._read("/v1/balances"))
         self._record_height(balances.complete.height)
@@ -307,13 +398,19 @@ class Client:
         return Disclosure.model_validate(self._read(path, with_quotes=with_quotes))
 
     def get_statement(
-        self, *, after_height: int = 0, height: int | None = None, with_confirmations: bool = False
+        self,
+        *,
+        date: date | None = None,
+        after_height: int = 0,
+        height: int | None = None,
+        with_confirmations: bool = False,
     ) -> Statement:
-        """Returns the files for the blocks after `after_height`, up to `height` or else the latest."""
+        """Returns the files for `date` or the blocks after `after_height`, up to `height` or the latest."""
         statement = Statement.model_validate(
             self._read(
                 "/v1/statements",
-                after_height=after_height,
+                date=date.isoformat() if date else None,
+                after_height=after_height or None,
                 height=height,
                 with_confirmations=with_confirmations,
             )
@@ -324,6 +421,27 @@ class Client:
     def challenge_claims(self, nullifiers: Sequence[str]) -> None:
         """Stakes the gateway's bond against each claim. Returns once the challenges are stored."""
         self._send_request("POST", "/v1/challenges", {"claims": nullifiers})
+
+    def list_users(self) -> list[User]:
+        return [User.model_validate(item) for item in self._iterate_items("/v1/users")]
+
+    def create_user(self, user_id: str, scopes: Sequence[Scope]) -> CreatedUser:
+        """Only this result has the token. After a lost response the code is `conflict`: delete the user."""
+        body = {"user_id": user_id, "scopes": scopes}
+        return CreatedUser.model_validate(self._send_request("POST", "/v1/users", body))
+
+    def set_scopes(self, user_id: str, scopes: Sequence[Scope]) -> User:
+        """Replaces the scopes of a user, which keeps its token. That of `from_network` is "owner"."""
+        path = f"/v1/users/{_escape_segment(user_id)}"
+        return User.model_validate(self._send_request("PUT", path, {"scopes": scopes}))
+
+    def delete_user(self, user_id: str) -> None:
+        """Revokes the user's token, and ends its sessions. After a lost response the code is `not_found`."""
+        self._send_request("DELETE", f"/v1/users/{_escape_segment(user_id)}")
+
+    def iterate_audit_log(self, *, first_index: int = 0) -> Iterator[AuditEntry]:
+        """Yields each payment, and each change of the controls or the users, oldest first."""
+        return map(AuditEntry.model_validate, self._iterate_items("/v1/audit-log", str(first_index)))
 
     def iterate_events(self, cursor: str = "start") -> Iterator[Event]:
         """Yields the events after `cursor`, and ends at the present."""
@@ -338,14 +456,17 @@ class Client:
 
     def stream_events(self, cursor: str | None = None) -> EventStream:
         """Subscribes to the events after `cursor`. "start" is the whole history, and the default is now."""
-        url = f"ws{self.url.removeprefix('http')}/v1/stream"
         return EventStream(
-            url, self._headers, self._ssl_context, cursor, self._retry_timeout_s, self._record_height
+            self._get_replicas,
+            self._headers,
+            self._ssl_context,
+            cursor,
+            self._retry_timeout_s,
+            self._record_height,
         )
 
     def _create_process_state(self) -> _ProcessState:
         http = httpx.Client(
-            base_url=self.url,
             headers=self._headers,
             verify=self._ssl_context or True,
             # Without TLS, a proxy from the environment could read the token.
@@ -353,7 +474,10 @@ class Client:
             timeout=_HTTP_TIMEOUT,
             limits=_HTTP_LIMITS,
         )
-        return _ProcessState(http)
+        return _ProcessState(http, Replicas(self._urls, partial(_probe_url, http)))
+
+    def _get_replicas(self) -> Replicas:
+        return self._get_process_state().replicas
 
     def _get_process_state(self) -> _ProcessState:
         if self._process_state.process_id != os.getpid():
@@ -375,7 +499,19 @@ class Client:
             self._record_height(order.receipt.height if order.receipt else order.trade.accepted.height)
         return order
 
-    def _iterate_items(self, path: str, cursor: str | None = None, **parameters: bool) -> Iterator[object]:
+    def _parse_obligation(self, value: object) -> Obligation:
+        obligation = Obligation.model_validate(value)
+        if obligation.ended:
+            self._record_height(obligation.ended.height)
+        return obligation
+
+    def _update_cancellation(self, nullifier: str, action: str) -> Obligation:
+        path = f"/v1/obligations/{_escape_segment(nullifier)}/{action}"
+        return self._parse_obligation(self._send_request("POST", path))
+
+    def _iterate_items(
+        self, path: str, cursor: str | None = None, **parameters: bool | str | None
+    ) -> Iterator[object]:
         limit = _PAGE_LIMIT
 
         def read_page() -> Any:
@@ -405,20 +541,31 @@ class Client:
         return retry_operation(lambda: self._send_once(method, path, body, parameters), self._retry_timeout_s)
 
     def _send_once(self, method: str, path: str, body: object, parameters: dict[str, Any] | None) -> Any:
-        try:
-            response = self._get_process_state().http.request(method, path, json=body, params=parameters)
-        except (
-            httpx.NetworkError,
-            httpx.TimeoutException,
-            httpx.RemoteProtocolError,
-            httpx.ProxyError,
-        ) as error:
-            if certificate_error := _find_certificate_error(error):
-                raise certificate_error from None
-            raise ApiError("unavailable", f"cannot reach {self.url}: {error}", RECONNECT_DELAY_MS) from error
+        state = self._get_process_state()
+
+        def send_to_replica(url: str) -> httpx.Response:
+            try:
+                return state.http.request(method, url + path, json=body, params=parameters)
+            except _CONNECTION_ERRORS as error:
+                if certificate_error := _find_certificate_error(error):
+                    raise certificate_error from None
+                raise UnreachableError(
+                    "unavailable", f"cannot reach {url}: {error}", RECONNECT_DELAY_MS
+                ) from error
+
+        response = state.replicas.call_active(send_to_replica)
         if not response.is_success:
             raise ApiError.from_response(response.status_code, response.content)
         return response.json()
+
+
+def _probe_url(http: httpx.Client, url: str, timeout_s: float) -> bool:
+    """No resource has the root's path, so the gateway answers at once, also while it catches up."""
+    try:
+        return http.get(f"{url}/", timeout=timeout_s).status_code not in TRANSIENT_PROXY_STATUSES
+    except (httpx.HTTPError, RuntimeError) as error:
+        # A closed client raises RuntimeError. The request that follows reports an untrusted certificate.
+        return _find_certificate_error(error) is not None
 
 
 def _find_certificate_error(error: BaseException | None) -> ssl.SSLCertVerificationError | None:

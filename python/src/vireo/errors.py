@@ -21,7 +21,7 @@ ErrorCode = Literal[
 ]
 
 RECONNECT_DELAY_MS = 200
-_TRANSIENT_PROXY_STATUSES = (429, 502, 503, 504)
+TRANSIENT_PROXY_STATUSES = (429, 502, 503, 504)
 
 
 class _Error(BaseModel):
@@ -51,6 +51,6 @@ class ApiError(Exception):
         try:
             error = _ErrorResponse.model_validate_json(body).error
         except ValidationError:
-            delay_ms = RECONNECT_DELAY_MS if status_code in _TRANSIENT_PROXY_STATUSES else None
+            delay_ms = RECONNECT_DELAY_MS if status_code in TRANSIENT_PROXY_STATUSES else None
             return cls("unavailable", f"HTTP status {status_code} without a gateway's error body", delay_ms)
         return cls(error.code, error.message, error.retry_after_ms)

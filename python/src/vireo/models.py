@@ -7,9 +7,20 @@ from typing import Annotated, Literal
 from pydantic import BaseModel, BeforeValidator, ConfigDict, Field
 
 Side = Literal["buy", "sell"]
-Mode = Literal["optimistic", "proven"]
+Mode = Literal["optimistic", "proven", "netted"]
+Tenor = Literal["regular", "T+0", "T+1", "T+2", "T+3", "T+4", "T+5"]
 Role = Literal["client", "dealer"]
-OrderStatus = Literal["open", "matched", "pending", "challenged", "defended", "settled", "rejected", "failed"]
+OrderStatus = Literal[
+    "open",
+    "matched",
+    "pending",
+    "challenged",
+    "defended",
+    "settled",
+    "booked",
+    "rejected",
+    "failed",
+]
 Reason = Literal[
     "no_trade",
     "unfunded",
@@ -18,6 +29,7 @@ Reason = Literal[
     "expired",
     "cancelled",
     "quote_timeout",
+    "credit_limit",
     "challenge_upheld",
 ]
 PaymentPurpose = Literal["withdrawal_approved", "withdrawal_rejected", "coupon", "redemption"]
@@ -31,6 +43,26 @@ DeclineReason = Literal[
     "price_band",
     "suspended",
     "client_limit",
+    "credit_limit",
+]
+ObligationStatus = Literal["scheduled", "due", "tendered", "failing", "settled", "cancelled"]
+PendingReason = Literal["own_cash", "own_securities", "counterparty", "hold", "unreadable"]
+ObligationStep = Literal[
+    "tendered", "settled", "released", "cancellation_proposed", "cancelled", "cancellation_ended"
+]
+Scope = Literal["read", "trade", "quote", "pay", "kill_switch_on", "controls", "admin"]
+AuditAction = Literal[
+    "transfer",
+    "withdrawal",
+    "set_limits",
+    "set_kill_switch",
+    "set_venues",
+    "set_credit",
+    "set_holds",
+    "create_user",
+    "set_scopes",
+    "delete_user",
+    "restore",
 ]
 Exact = Decimal | int | str
 """An amount or a price. A string may give a bond's price in 32nds, such as "99-16+"."""
@@ -85,6 +117,32 @@ class Controls(_Output):
     limits: Limits
 
 
+class CreditLimit(_Input):
+    """Values are notional amounts in `currency`."""
+
+    counterparty: str
+    currency: str
+    max_open_value: _ExactField
+    max_tenor_days: int
+    """In calendar days, so T+1 on a Friday is 3."""
+    max_overdue_value: _ExactField | None = None
+
+
+class Holds(_Input):
+    counterparties: list[str] = []
+    obligations: list[str] = []
+    """The `nullifier` of each."""
+
+
+class Exposure(_Output):
+    counterparty: str
+    currency: str
+    max_open_value: Decimal
+    open_value: Decimal | None
+    overdue_value: Decimal | None
+    reserved_value: Decimal | None
+
+
 class Block(_Output):
     height: int
     ledger_time_ms: int
@@ -94,6 +152,7 @@ class Member(_Output):
     member_id: str
     role: Role
     is_suspended: bool
+    is_frozen: bool
 
 
 class CurrencyValue(_Output):
@@ -132,6 +191,7 @@ class Instrument(_Output):
     price_digits: int
     reference_price: Decimal | None
     collar_percent: Decimal | None
+    settlement_days: int = 0
     bond: BondTerms | None = None
     base_currency: str | None = None
 
@@ -250,6 +310,58 @@ class TradeReport(_Progress):
     quotes: list[DealerQuote] | None = None
 
 
+class ObligationLine(Price):
+    instrument: str
+    side: Side
+    """The client's side."""
+    quantity: Decimal
+    currency: str
+    net: Decimal
+
+
+class CancellationProposal(_Output):
+    is_own: bool
+    expiry_ledger_ms: int
+
+
+class Obligation(_Output):
+    """A booked netted trade."""
+
+    nullifier: str
+    status: ObligationStatus
+    is_final: bool
+    reason: PendingReason | None = None
+    party: Role
+    counterparty: str | None
+    lines: list[ObligationLine]
+    settlement_date: date | None
+    due_date: date | None
+    cancellation: CancellationProposal | None = None
+    ended: Block | None = None
+
+
+class ObligationReceipt(_Output):
+    """`vireo receipt verify` checks a file that holds its `model_dump_json()`."""
+
+    nullifier: str
+    receipt: Receipt
+    inclusion: str = Field(repr=False)
+
+
+class AssetFunding(_Output):
+    asset: str
+    net: Decimal
+    """What the member receives minus what it delivers."""
+    available: Decimal
+    shortfall: Decimal
+
+
+class Funding(_Output):
+    complete: Block
+    date: date
+    assets: list[AssetFunding]
+
+
 class Disclosure(_Output):
     """`vireo trade verify` checks a file that holds its `model_dump_json()`."""
 
@@ -304,6 +416,8 @@ class RequestEvent(_Event):
     reference: str
     lines: list[RequestLine]
     settlement_date: date
+    mode: Mode | None = None
+    """Is "netted" if the trade would be booked, and settle net on `settlement_date`."""
     is_price_request: bool = False
     deadline: datetime
 
@@ -342,7 +456,46 @@ class PaymentEvent(LedgerEvent):
     withdrawal_nullifier: str | None
 
 
+class ObligationEvent(LedgerEvent):
+    """One ledger step of a set of obligations with one counterparty."""
+
+    type: Literal["obligation"]
+    step: ObligationStep
+    is_own_set: bool
+    nullifiers: list[str]
+
+
 Event = Annotated[
-    Heartbeat | OrderEvent | RequestEvent | QuoteEvent | TradeEvent | PaymentEvent,
+    Heartbeat | OrderEvent | RequestEvent | QuoteEvent | TradeEvent | PaymentEvent | ObligationEvent,
     Field(discriminator="type"),
 ]
+
+
+class User(_Output):
+    user_id: str
+    scopes: list[Scope]
+
+
+class CreatedUser(User):
+    token: str = Field(repr=False)
+
+
+class AuditedPayment(_Output):
+    payment_id: str
+    payee: str | None
+    asset: str
+    amount: Decimal
+    reference: str
+    receipt_sequence: int | None
+    """None if the payment is in progress or has failed, or if a later entry has its id."""
+
+
+class AuditEntry(_Output):
+    index: int
+    time: datetime
+    user_id: str
+    action: AuditAction
+    payment: AuditedPayment | None = None
+    is_on: bool | None = None
+    venues: list[int] | None = None
+    target: User | None = None

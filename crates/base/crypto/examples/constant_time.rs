@@ -10,9 +10,9 @@ use vireo_crypto::{
     Backend, Blinding, Digest, Opening, PRICE_SCALE, Product, ProofScheme, Relation, Secret, SigningKey,
     commit_all, prove, sign_all,
 };
-use vireo_kernel::curve::{CombTable, Integer, MultipleTable, SubsetTable};
+use vireo_kernel::curve::{CombTable, Integer, SubsetTable};
 
-const ITEM_COUNT: usize = 20;
+const ITEM_COUNT: usize = 24;
 
 /// Marks `value` through Valgrind's monitor, since a client request would need `unsafe`.
 fn mark_undefined<T: ?Sized>(value: &mut T) {
@@ -49,8 +49,7 @@ fn main() {
     let rng = &mut ChaCha20Rng::seed_from_u64(1);
     let encodings = [(); ITEM_COUNT].map(|()| Opening::new(0, Blinding::generate(rng)).commit().0);
     let bases = kernel.decode_ristretto(&encodings).expect("the encodings are valid");
-    let (multiples, subsets) =
-        (MultipleTable::create_all(kernel, &bases), SubsetTable::create_all(kernel, &bases));
+    let subsets = SubsetTable::create_all(kernel, &bases);
     let comb = CombTable::new(kernel, bases[0]);
 
     let mut inputs: ([[u8; 32]; ITEM_COUNT], [Integer; ITEM_COUNT]) = rng.random();
@@ -66,9 +65,10 @@ fn main() {
         black_box(sign_all(&Vec::from_iter(keys[..count].iter().map(|key| (key, Digest::default())))));
 
         let rows: Vec<_> = scalars.iter().map(|scalar| &scalar[..]).collect();
-        let subset_sums = kernel.sum_subsets(&Vec::from_iter(&subsets), &rows);
+        let subset_sums = kernel.sum_subsets(&Vec::from_iter(&subsets), 4, &rows);
         let signed_products = kernel.combine_rows(&[(&comb, 256)], scalars);
-        let sum = kernel.combine_secret(&Vec::from_iter(&multiples[..count]), scalars);
+        let sum = kernel
+            .combine_secret(&Vec::from_iter(&subsets[..count.div_ceil(SubsetTable::BASE_COUNT)]), scalars);
         black_box((sum + subset_sums[0]).is_ristretto_equal(&(sum - signed_products[0])));
     }
     for product_count in [0, 1, 9, 129] {

@@ -11,8 +11,8 @@ use subtle::{Choice, ConditionallyNegatable};
 use zeroize::DefaultIsZeroes;
 
 use crate::bytes::impl_redacted_debug;
-use crate::group::commit_openings;
-use crate::{Point, compress_all, decompress_all};
+use crate::group::{commit_openings, encode_openings};
+use crate::{Point, decompress_all};
 
 crate::define_bytes!(
     /// The encoding of a commitment. Each group element has exactly one; the default is the identity.
@@ -84,7 +84,7 @@ impl Opening {
 
     /// Computes the commitment. The time taken reveals only whether `|value|` exceeds `2^64`.
     pub fn commit(&self) -> Commitment {
-        self.compute_point().compress()
+        commit_all(std::slice::from_ref(self))[0]
     }
 
     /// Computes the commitment without encoding it.
@@ -163,5 +163,5 @@ impl_additive_group!(Opening { value, blinding });
 
 /// Computes [`Opening::commit`] of `openings` together, which is faster than one by one.
 pub fn commit_all(openings: &[Opening]) -> Vec<Commitment> {
-    compress_all(&commit_openings(openings))
+    encode_openings(openings)
 }

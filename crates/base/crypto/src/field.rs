@@ -27,7 +27,7 @@ impl FieldElement {
     pub const ZERO: Self = Self([0; 4]);
     pub const ONE: Self = Self::from_u64(1);
 
-    const MODULUS: [u64; 5] = {
+    pub const MODULUS: [u64; 5] = {
         let mut limbs = [0; 5];
         fiat::fiat_25519_scalar_msat(&mut limbs);
         limbs

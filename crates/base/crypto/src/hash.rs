@@ -31,7 +31,7 @@ pub fn hash_all<T: BorshSerialize>(domain: &'static str, values: impl IntoIterat
     let Some(mut batch) = create_batch(&values) else {
         return values.map(|value| hash(domain, &value)).collect();
     };
-    values.for_each(|value| with_encoding(&(domain, value), |bytes| batch.push(bytes)));
+    values.for_each(|value| batch.push_public(None, |bytes| append_encoding(bytes, &(domain, value))));
     batch.finalize().into_iter().map(Digest).collect()
 }
 
@@ -40,7 +40,7 @@ pub fn hash_all<T: BorshSerialize>(domain: &'static str, values: impl IntoIterat
 pub fn sum_expansions(key: &[u8; 32], values: &[impl BorshSerialize]) -> [u16; EXPANSION_WORD_COUNT] {
     if let Some(kernel) = get_kernel() {
         let mut batch = HashBatch::new(kernel.get_hash_arch(), values.len());
-        values.iter().for_each(|value| with_encoding(value, |bytes| batch.push_keyed(key, bytes)));
+        values.iter().for_each(|value| batch.push_public(Some(key), |bytes| append_encoding(bytes, value)));
         return batch.sum_expansions();
     }
     let (mut sums, mut words) = ([0u16; _], [[0; 2]; EXPANSION_WORD_COUNT]);
@@ -67,8 +67,14 @@ pub(crate) fn hash_all_keyed(key: &[u8; 32], messages: impl Iterator<Item: AsRef
     let Some(mut batch) = create_batch(&messages) else {
         return messages.map(|message| Digest(blake3::keyed_hash(key, message.as_ref()).into())).collect();
     };
-    messages.for_each(|message| batch.push_keyed(key, message.as_ref()));
+    messages
+        .for_each(|message| batch.push_public(Some(key), |bytes| bytes.extend_from_slice(message.as_ref())));
     batch.finalize().into_iter().map(Digest).collect()
+}
+
+#[inline(always)]
+fn append_encoding(bytes: &mut Vec<u8>, value: &impl BorshSerialize) {
+    value.serialize(bytes).expect("borsh encoding into a Vec does not fail");
 }
 
 /// Passes the borsh encoding of `value` to `consume`. One contiguous input lets BLAKE3 use SIMD across chunks.
@@ -77,7 +83,7 @@ pub(crate) fn with_encoding<T>(value: &impl BorshSerialize, consume: impl FnOnce
     // Taking the buffer keeps this re-entrant for serializers that hash.
     let mut buffer = BUFFER.take();
     buffer.clear();
-    value.serialize(&mut buffer).expect("borsh encoding into a Vec does not fail");
+    append_encoding(&mut buffer, value);
     let result = consume(&mut buffer);
     if buffer.capacity() <= MAX_RETAINED_BUFFER_SIZE {
         BUFFER.set(buffer);

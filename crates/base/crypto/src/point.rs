@@ -7,7 +7,7 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use vireo_kernel::{Backend as Kernel, curve};
 
 use crate::backend::get_kernel;
-use crate::{Commitment, InvalidCommitment};
+use crate::{Commitment, DecodingHint, InvalidCommitment};
 
 /// Points in one call of the kernel, so that its temporary buffers stay in the first-level cache.
 const CHUNK_LENGTH: usize = 64;
@@ -104,16 +104,25 @@ impl SubAssign for Coordinates {
 
 /// Decodes `commitments` together, which is faster than one by one.
 pub fn decompress_all(commitments: &[Commitment]) -> Result<Vec<Point>, InvalidCommitment> {
+    decompress_with_hints(commitments, &[])
+}
+
+/// Returns what [`decompress_all`] does, and is about ten times faster for each commitment with a right hint at its index.
+pub fn decompress_with_hints(
+    commitments: &[Commitment],
+    hints: &[DecodingHint],
+) -> Result<Vec<Point>, InvalidCommitment> {
     let Some(kernel) = get_kernel() else {
         let points = commitments.iter().map(|commitment| CompressedRistretto(commitment.0).decompress());
         return points.map(|point| point.map(Point::from_library).ok_or(InvalidCommitment)).collect();
     };
     let mut points = Vec::with_capacity(commitments.len());
+    let mut hints = hints.iter().map(|hint| hint.0);
     for chunk in commitments.chunks(CHUNK_LENGTH) {
         let encodings: Vec<_> = chunk.iter().map(|commitment| commitment.0).collect();
-        points.extend(
-            kernel.decode_ristretto(&encodings).ok_or(InvalidCommitment)?.into_iter().map(Point::from_kernel),
-        );
+        let hints: Vec<_> = hints.by_ref().take(chunk.len()).collect();
+        let decoded = kernel.decode_points(curve::Format::Ristretto, &encodings, &hints);
+        points.extend(decoded.ok_or(InvalidCommitment)?.into_iter().map(Point::from_kernel));
     }
     Ok(points)
 }

@@ -1,4 +1,4 @@
-//! A second implementation of the `bits` verifier, written from `docs/proofs.md` on the curve library alone.
+//! A second implementation of the `bits` verifier, written from `docs/reference/proofs.md` on the curve library alone.
 //!
 //! It pins the format, and solves the verification equations for forgeries that the real verifier must refuse.
 

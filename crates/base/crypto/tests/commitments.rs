@@ -5,8 +5,9 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use vireo_crypto::{
-    Backend, Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, OpeningBatch, Point,
-    commit_all, compress_all, decompress_all,
+    Backend, Blinding, Commitment, Digest, EncodedPoints, InvalidCommitment, InvalidItem, InvalidOpening,
+    Opening, OpeningBatch, Point, SignatureBatch, SigningKey, commit_all, compress_all,
+    compute_signature_hints, decompress_all,
 };
 
 const MAX: i128 = u64::MAX as i128;
@@ -138,5 +139,71 @@ fn refuse_any_mismatch_in_an_opening_batch_of_any_size() {
             changed[index].0 = Commitment([0xff; 32]);
             assert_eq!(verify_openings(&changed), Err(InvalidOpening));
         }
+    }
+}
+
+#[test]
+fn name_the_invalid_kind_among_openings_and_signatures() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(1);
+    let items: Vec<_> = create_openings().into_iter().map(|opening| (opening.commit(), opening)).collect();
+    let keys: Vec<_> = (0..25).map(|_| SigningKey::generate(rng)).collect();
+    let signatures: Vec<_> = keys.iter().map(|key| key.sign(&Digest::default())).collect();
+    let hints = compute_signature_hints(signatures.iter().copied());
+    let commitments = items.iter().map(|item| item.0).collect();
+    let points = EncodedPoints { signatures: signatures.clone(), commitments };
+    let point_hints = points.compute_hints();
+    let mut verify_case = |hint_case: usize,
+                           signature_count,
+                           opening_count,
+                           response_errors: &[Scalar],
+                           blinding_error: Scalar| {
+        let (mut signature_batch, mut opening_batch) = (SignatureBatch::new(), OpeningBatch::new());
+        for (index, (key, mut signature)) in
+            keys.iter().zip(signatures.clone()).enumerate().take(signature_count)
+        {
+            let response = &mut signature.0.as_chunks_mut::<32>().0[1];
+            let error = response_errors.get(index).unwrap_or(&Scalar::ZERO);
+            *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+            let hint = [Some(hints[index]), None, Some(hints[0])][index % 3];
+            signature_batch.add_with_hint(&key.get_public_key(), &Digest::default(), &signature, hint);
+        }
+        for (index, (commitment, mut opening)) in items.iter().copied().enumerate().take(opening_count) {
+            if index == 0 {
+                opening.blinding += borsh::from_slice(blinding_error.as_bytes()).unwrap();
+            }
+            opening_batch.add(&commitment, &opening);
+        }
+        let hint_table = points.create_hint_table([&[], &point_hints[..], &point_hints[1..]][hint_case]);
+        opening_batch.verify_with_signatures(signature_batch, &hint_table, rng)
+    };
+    let mut verify = |signature_count, opening_count, response_errors: &[Scalar], blinding_error| {
+        let results = [0, 1, 2].map(|hint_case| {
+            verify_case(hint_case, signature_count, opening_count, response_errors, blinding_error)
+        });
+        assert_eq!(results, [results[0]; 3], "no, right and misplaced hints");
+        results[0]
+    };
+    for backend in Backend::list_available() {
+        backend.run_operation(|| {
+            for (signature_count, opening_count) in
+                [0, 1, 2, keys.len()].into_iter().flat_map(|count| [(count, 2), (count, items.len())])
+            {
+                assert_eq!(verify(signature_count, opening_count, &[], Scalar::ZERO), Ok(()));
+                assert_eq!(
+                    verify(signature_count, opening_count, &[], Scalar::ONE),
+                    Err(InvalidItem::Opening)
+                );
+                // Both errors are multiples of the base point, so with equal weights one pair of them would cancel.
+                for (index, error) in (0..signature_count.min(2))
+                    .flat_map(|index| [Scalar::ZERO, Scalar::ONE, -Scalar::ONE].map(|error| (index, error)))
+                {
+                    let response_errors = &[Scalar::ZERO, Scalar::ONE][1 - index..];
+                    assert_eq!(
+                        verify(signature_count, opening_count, response_errors, error),
+                        Err(InvalidItem::Signature)
+                    );
+                }
+            }
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! A second implementation of the `lookup` verifier, written from `docs/proofs.md` on the curve library's scalars.
+//! A second implementation of the `lookup` verifier, written from `docs/reference/proofs.md` on the curve library's scalars.
 //!
 //! It pins the format, and solves the verification equations for forgeries that the real verifier must refuse.
 

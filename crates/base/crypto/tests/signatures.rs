@@ -7,8 +7,8 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest as _, Sha512};
 use vireo_crypto::{
-    Backend, Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, encode_signed_message, hash,
-    sign_all,
+    Backend, Digest, PublicKey, Secret, Signature, SignatureBatch, SigningKey, compute_signature_hints,
+    encode_signed_message, hash, sign_all,
 };
 
 type Item = (PublicKey, Digest, Signature);
@@ -30,11 +30,17 @@ fn compare_backends<T: PartialEq + std::fmt::Debug>(operation: impl Fn() -> T) -
 
 fn is_batch_valid(items: &[Item]) -> bool {
     compare_backends(|| {
-        let mut batch = SignatureBatch::new();
-        for (public_key, digest, signature) in items {
-            batch.add(public_key, digest, signature);
+        let [mut plain, mut hinted, mut committee] = [(); 3].map(|()| SignatureBatch::new());
+        let hints = compute_signature_hints(items.iter().map(|item| item.2));
+        for ((public_key, digest, signature), hint) in items.iter().zip(hints) {
+            plain.add(public_key, digest, signature);
+            hinted.add_with_hint(public_key, digest, signature, Some(hint));
+            committee.add_of_committee_member(public_key, digest, signature);
         }
-        batch.verify(&mut ChaCha20Rng::seed_from_u64(1)).is_ok()
+        let results =
+            [plain, hinted, committee].map(|batch| batch.verify(&mut ChaCha20Rng::seed_from_u64(1)));
+        assert_eq!(results, [results[0]; 3]);
+        results[0].is_ok()
     })
 }
 
@@ -67,13 +73,41 @@ fn sign_with_the_same_bytes_on_every_backend() {
 }
 
 #[test]
-fn verify_under_more_keys_than_the_cache_holds() {
+fn verify_under_cached_and_new_keys() {
     let (rng, digest) = (&mut ChaCha20Rng::seed_from_u64(4), Digest([1; 32]));
     let keys = (0..1_200).map(|_| SigningKey::generate(rng));
     let items: Vec<Item> = keys.map(|key| (key.get_public_key(), digest, key.sign(&digest))).collect();
     for window in items.windows(12).step_by(7) {
         assert!(!is_batch_valid(&[window[0], (window[11].0, digest, window[10].2)]));
         assert!(is_batch_valid(window));
+    }
+}
+
+#[test]
+fn verify_under_more_keys_than_the_cache_holds() {
+    // The cache holds two generations of 4,096 keys, and a batch adds up to 16.
+    let (rng, digest) = (&mut ChaCha20Rng::seed_from_u64(6), Digest([1; 32]));
+    let keys = (0..9_000).map(|_| SigningKey::generate(rng));
+    let items: Vec<Item> = keys.map(|key| (key.get_public_key(), digest, key.sign(&digest))).collect();
+    let chunks = Vec::from_iter(items.chunks(15));
+    // The second pass uses keys of the current generation, of the previous one, and evicted ones.
+    for chunk in chunks.iter().chain(chunks.iter().rev().step_by(10)) {
+        let mut batch = SignatureBatch::new();
+        chunk.iter().for_each(|(public_key, digest, signature)| batch.add(public_key, digest, signature));
+        assert_eq!(batch.verify(rng), Ok(()));
+        assert!(chunk[0].0.verify(&digest, &chunk[1].2).is_err());
+    }
+}
+
+#[test]
+fn verify_under_more_new_keys_than_one_batch_caches() {
+    let (rng, digest) = (&mut ChaCha20Rng::seed_from_u64(5), Digest([1; 32]));
+    for forged_index in (0..300).step_by(37).map(Some).chain([None]) {
+        let keys = (0..300).map(|_| SigningKey::generate(rng));
+        let mut items: Vec<Item> =
+            keys.map(|key| (key.get_public_key(), digest, key.sign(&digest))).collect();
+        forged_index.into_iter().for_each(|index| items[index].1 = Digest([2; 32]));
+        assert_eq!(is_batch_valid(&items), forged_index.is_none());
     }
 }
 

@@ -1,13 +1,20 @@
 //! The credential of REST and FIX.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{PublicKey, Secret, impl_redacted_debug};
 
 /// A member's bearer token for REST, and its password for FIX.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Token(String);
 
 impl_redacted_debug!(Token);
+
+impl From<String> for Token {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
 
 impl Token {
     /// The token has 256 random bits, so a fast hash protects it.
@@ -18,6 +25,11 @@ impl Token {
     /// Returns the token of programs that can read the member's API key, and so can already act for it.
     pub fn from_api_key(api_key: &Secret) -> Self {
         Self(format!("vireo_{}", hex::encode(api_key.derive_secret("vireo/api-token", &()).expose_bytes())))
+    }
+
+    /// Returns the token of the member's user `fix`, from which neither `api_key` nor another token follows.
+    pub fn for_fix_user(api_key: &Secret) -> Self {
+        Self::from_api_key(&api_key.derive_secret("vireo/fix-token", &()))
     }
 
     /// Returns the token of an issuer's REST API. Replacing the issuer's `operator_key` revokes it.

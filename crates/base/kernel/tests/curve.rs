@@ -9,7 +9,7 @@ use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 use vireo_kernel::Backend;
-use vireo_kernel::curve::{CombTable, Encoding, Integer, MultipleTable, Point, SubsetTable};
+use vireo_kernel::curve::{CombTable, Encoding, Format, Integer, Point, PublicCombTable, SubsetTable};
 
 fn test_backends(test: impl Fn(Backend, &mut ChaCha12Rng)) {
     for backend in Backend::list_available() {
@@ -43,6 +43,19 @@ fn generate_points(backend: Backend, count: usize, rng: &mut ChaCha12Rng) -> (Ve
     let decoded = backend.decode_edwards(&encode_all(&points)).unwrap();
     // Adding and subtracting a point makes `Z` differ from one.
     (points, decoded.iter().map(|&point| point + decoded[0] - decoded[0]).collect())
+}
+
+/// Draws ristretto255 elements, each with a random representative. Some are the identity, and some are equal.
+fn generate_ristretto_points(
+    backend: Backend,
+    count: usize,
+    rng: &mut ChaCha12Rng,
+) -> (Vec<RistrettoPoint>, Vec<Point>) {
+    let points: Vec<_> = (0..count).map(|_| RistrettoPoint::mul_base(&generate_scalar(rng))).collect();
+    let decoded =
+        backend.decode_ristretto(&Vec::from_iter(points.iter().map(|point| point.compress().0))).unwrap();
+    let torsion = backend.decode_edwards(&encode_all(&EIGHT_TORSION)).unwrap();
+    (points, decoded.into_iter().map(|point| point + torsion[2 * rng.random_range(0..4)]).collect())
 }
 
 fn encode_all(points: &[EdwardsPoint]) -> Vec<Encoding> {
@@ -108,6 +121,57 @@ fn decode_edwards_like_the_library() {
     });
 }
 
+/// Returns right, negated, foreign, zero and random hints for `encodings`, sometimes too few or too many.
+fn generate_hints(
+    backend: Backend,
+    format: Format,
+    encodings: &[Encoding],
+    rng: &mut ChaCha12Rng,
+) -> Vec<Encoding> {
+    let right_hints = backend.compute_hints(format, encodings);
+    let negate = |hint: Encoding| {
+        let [low, high] = [0, 1].map(|index| u128::from_le_bytes(hint.as_chunks().0[index]));
+        let (low, borrow) = (u128::MAX - 18).overflowing_sub(low);
+        [low, (u128::MAX >> 1) - high - u128::from(borrow)]
+            .map(u128::to_le_bytes)
+            .as_flattened()
+            .try_into()
+            .unwrap()
+    };
+    let select_hint = |&hint: &Encoding| match rng.random_range(0..8) {
+        0 => [0; 32],
+        1 => rng.random(),
+        2 => right_hints[0],
+        3 | 4 => negate(hint),
+        _ => hint,
+    };
+    let mut hints: Vec<_> = right_hints.iter().map(select_hint).collect();
+    if rng.random_ratio(1, 4) {
+        hints.resize(rng.random_range(0..30), [1; 32]);
+    }
+    hints
+}
+
+#[test]
+fn decode_like_the_library_whatever_the_hints() {
+    test_backends(|backend, rng| {
+        let decode = |format, encodings: &[Encoding]| {
+            let rng = &mut ChaCha12Rng::from_seed(encodings.iter().copied().max().unwrap_or_default());
+            backend.decode_points(format, encodings, &generate_hints(backend, format, encodings, rng))
+        };
+        check_decoding(
+            rng,
+            |encoding| Some(CompressedRistretto(encoding).decompress()?.compress().0),
+            |encodings| Some(backend.encode_ristretto(&decode(Format::Ristretto, encodings)?)),
+        );
+        check_decoding(
+            rng,
+            |encoding| Some(CompressedEdwardsY(encoding).decompress()?.compress().0),
+            |encodings| Some(backend.encode_edwards(&decode(Format::Edwards, encodings)?)),
+        );
+    });
+}
+
 #[test]
 fn encode_and_compare_every_representative_of_a_ristretto_element() {
     test_backends(|backend, rng| {
@@ -123,6 +187,23 @@ fn encode_and_compare_every_representative_of_a_ristretto_element() {
                 assert_eq!(backend.encode_ristretto(&representatives), [expected.compress().0; 4]);
                 assert!(representatives.iter().all(|other| other.is_ristretto_equal(&point)));
             }
+        }
+    });
+}
+
+#[test]
+fn encode_the_double_of_every_representative() {
+    test_backends(|backend, rng| {
+        let torsion = backend.decode_edwards(&encode_all(&EIGHT_TORSION)).unwrap();
+        for count in (0..20).chain([1_100]) {
+            let halves: Vec<_> =
+                (0..count).map(|_| RistrettoPoint::mul_base(&generate_scalar(rng))).collect();
+            let mut points = backend
+                .decode_ristretto(&Vec::from_iter(halves.iter().map(|half| half.compress().0)))
+                .unwrap();
+            points.iter_mut().for_each(|point| *point = *point + torsion[2 * rng.random_range(0..4)]);
+            let expected: Vec<_> = halves.iter().map(|half| (half + half).compress().0).collect();
+            assert_eq!(backend.encode_doubled_ristretto(&points), expected, "count {count}");
         }
     });
 }
@@ -168,16 +249,43 @@ fn combine_public_terms_of_every_count_and_length() {
 }
 
 #[test]
+fn combine_pairs_of_public_odd_scalars() {
+    test_backends(|backend, rng| {
+        let (bases, points) = generate_points(backend, 5, rng);
+        let tables: Vec<_> = points.iter().map(|&point| PublicCombTable::new(backend, point)).collect();
+        let mut generate_term = || {
+            let (index, scalar) = (rng.random_range(0..bases.len()), generate_scalar(rng));
+            let [low, middle @ .., high] = to_integer(&scalar);
+            // The top three bits are set or clear together.
+            let high_multiple = 7 * rng.random_range(0..2u64);
+            let high_power = (0..253).fold(bases[index], |power, _| power + power);
+            let expected = bases[index] * scalar
+                + bases[index] * Scalar::from(!low & 1)
+                + high_power * Scalar::from(high_multiple);
+            ((&tables[index], [low | 1, middle[0], middle[1], high | high_multiple << 61]), expected)
+        };
+        for row_count in 0..20 {
+            let terms = Vec::from_iter((0..row_count).map(|_| [generate_term(), generate_term()]));
+            let sums = backend
+                .combine_public_pairs(&Vec::from_iter(terms.iter().map(|[left, right]| [left.0, right.0])));
+            let expected = Vec::from_iter(terms.iter().map(|[left, right]| left.1 + right.1));
+            assert_eq!(backend.encode_edwards(&sums), encode_all(&expected), "row_count {row_count}");
+        }
+    });
+}
+
+#[test]
 fn combine_secret_scalars() {
     test_backends(|backend, rng| {
-        let (expected_points, points) = generate_points(backend, 100, rng);
-        let tables = MultipleTable::create_all(backend, &points);
-        for count in (0..10).chain([100]) {
+        let (expected_points, points) = generate_ristretto_points(backend, 102, rng);
+        let tables = SubsetTable::create_all(backend, &points);
+        for count in (0..14).chain([100usize]) {
             let scalars: Vec<_> = (0..count).map(|_| generate_scalar(rng)).collect();
             let integers: Vec<_> = scalars.iter().map(to_integer).collect();
-            let sum = backend.combine_secret(&Vec::from_iter(&tables[..count]), &integers);
-            let expected = EdwardsPoint::vartime_multiscalar_mul(&scalars, &expected_points[..count]);
-            assert_eq!(backend.encode_edwards(&[sum]), encode_all(&[expected]), "count {count}");
+            let tables = Vec::from_iter(&tables[..count.div_ceil(SubsetTable::BASE_COUNT)]);
+            let sum = backend.combine_secret(&tables, &integers);
+            let expected = RistrettoPoint::vartime_multiscalar_mul(&scalars, &expected_points[..count]);
+            assert_eq!(backend.encode_ristretto(&[sum]), [expected.compress().0], "count {count}");
         }
     });
 }
@@ -185,7 +293,8 @@ fn combine_secret_scalars() {
 #[test]
 fn combine_rows_of_signed_scalars() {
     test_backends(|backend, rng| {
-        for (row_count, bit_count) in (0..20).flat_map(|count| [1, 64, 65, 70, 128].map(|bits| (count, bits)))
+        for (row_count, bit_count) in
+            (0..20).flat_map(|count| [1, 2, 25, 26, 64, 65, 73, 74, 128].map(|bits| (count, bits)))
         {
             let (bases, points) = generate_points(backend, 2, rng);
             let tables = [0, 1].map(|index| CombTable::new(backend, points[index]));
@@ -211,21 +320,23 @@ fn combine_rows_of_signed_scalars() {
 #[test]
 fn sum_the_bases_whose_bits_are_set() {
     test_backends(|backend, rng| {
-        let (bases, points) = generate_points(backend, 140, rng);
+        let (bases, points) = generate_ristretto_points(backend, 144, rng);
         let tables = SubsetTable::create_all(backend, &points);
-        for row_count in 0..20 {
+        for (row_count, first_base) in (0..20).flat_map(|count| [0, 4, 6, 64].map(|first| (count, first))) {
             let mut rows = vec![[u64::MAX; 3], [0; 3]];
             rows.resize_with(row_count, || rng.random());
             let sum_row = |row: &[u64; 3]| {
-                (0..bases.len())
-                    .filter(|bit| row[bit / 64] >> (bit % 64) & 1 == 1)
-                    .map(|bit| bases[bit])
-                    .sum()
+                let bits = (0..bases.len() - first_base).filter(|bit| row[bit / 64] >> (bit % 64) & 1 == 1);
+                bits.map(|bit| bases[first_base + bit]).sum::<RistrettoPoint>().compress().0
             };
-            let expected: Vec<EdwardsPoint> = rows.iter().map(sum_row).collect();
-            let sums = backend
-                .sum_subsets(&Vec::from_iter(&tables), &Vec::from_iter(rows.iter().map(|row| &row[..])));
-            assert_eq!(backend.encode_edwards(&sums), encode_all(&expected), "row_count {row_count}");
+            let expected: Vec<_> = rows.iter().map(sum_row).collect();
+            let rows = Vec::from_iter(rows.iter().map(|row| &row[..]));
+            let sums = backend.sum_subsets(&Vec::from_iter(&tables), first_base, &rows);
+            assert_eq!(
+                backend.encode_ristretto(&sums),
+                expected,
+                "row_count {row_count}, first_base {first_base}"
+            );
         }
     });
 }

@@ -13,19 +13,19 @@ fn list_architectures() -> Vec<Arch> {
 /// Returns a batch of random messages of `byte_counts` in every mode, and the library's output of each.
 fn create_batch(arch: Arch, byte_counts: &[usize]) -> (HashBatch, Vec<blake3::OutputReader>) {
     let (mut rng, mut batch) = (ChaCha12Rng::seed_from_u64(1), HashBatch::new(arch, 0));
-    let push_message = |&byte_count| {
+    let push_message = |(index, &byte_count)| {
         let (key, message): ([u8; 32], Vec<u8>) =
             (rng.random(), (0..byte_count).map(|_| rng.random::<u8>()).collect());
-        let mode = rng.random_range(0..3);
+        // No public message may follow a secret one.
+        let mode = if 3 * index < 2 * byte_counts.len() { rng.random_range(0..2) } else { 2 };
         match mode {
-            0 => batch.push(&message),
-            1 => batch.push_keyed(&key, &message),
+            0 | 1 => batch.push_public((mode == 1).then_some(&key), |bytes| bytes.extend(&message)),
             _ => batch.push_secret(&key, &message),
         }
         let mut hasher = if mode == 0 { blake3::Hasher::new() } else { blake3::Hasher::new_keyed(&key) };
         hasher.update(&message).finalize_xof()
     };
-    let readers = byte_counts.iter().map(push_message).collect();
+    let readers = byte_counts.iter().enumerate().map(push_message).collect();
     (batch, readers)
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 
-use crate::{NetworkId, Nullifier};
+use crate::{IssuerKeyId, NetworkId, Nullifier, Revision};
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -30,9 +30,18 @@ pub struct BondOperation {
     /// A hash of the signer's operation id, equal for all attempts.
     pub operation_tag: Digest,
     pub expiry_ms: u64,
+    /// Names the bond issuer's key that signs a top-up. Only the encoding of a [`crate::Submission`] holds it.
+    #[borsh(skip)]
+    pub issuer_revision: Revision,
 }
 
 impl BondOperation {
+    /// Returns `None` for a withdrawal, which its account signs.
+    pub fn find_issuer_key_id(&self, bond_issuer: PublicKey) -> Option<IssuerKeyId> {
+        matches!(self.change, BondChange::TopUp(_))
+            .then_some(IssuerKeyId { account: bond_issuer, revision: self.issuer_revision })
+    }
+
     pub fn compute_digest(&self, network_id: &NetworkId) -> Digest {
         hash("vireo/bond-operation", &(network_id, self))
     }

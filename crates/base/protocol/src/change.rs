@@ -6,7 +6,7 @@ use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
 
 use crate::{GenesisError, HeaderId, NetworkId, Operators, ReceiptError, Venue, VenueId};
 
-/// The number of the change that gave a venue's committee its keys, or 0 for those of the genesis file.
+/// The number of the change that gave a venue's committee or an issuer its keys, or 0 for those of the genesis file.
 pub type Revision = u32;
 
 /// The two committees of a venue, each of which has its own revisions.
@@ -42,6 +42,13 @@ impl VenueRevisions {
         [(VenueCommittee::Decision, self.decision), (VenueCommittee::Instruction, self.instruction)]
             .map(|(committee, revision)| KeySet { venue, committee, revision })
     }
+}
+
+/// Names one signing key that an issuer has had. The key of revision 0 is `account` itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IssuerKeyId {
+    pub account: PublicKey,
+    pub revision: Revision,
 }
 
 /// Rotating a node's key is the same action as replacing the node.
@@ -88,6 +95,18 @@ pub enum ChangeAction {
     AdoptRules(crate::Rules),
     /// Forms a block by itself, outside consensus, and ends the epoch with it.
     RecoverCommittee(RecoverCommittee),
+    /// Execution then refuses with [`crate::Refusal::AccountFrozen`]. Deposits, pending claims, releases and bonds go on.
+    FreezeAccount {
+        account: PublicKey,
+    },
+    UnfreezeAccount {
+        account: PublicKey,
+    },
+    /// `key` signs for the issuer's `account` and identifies its node. Earlier keys have no overlap.
+    ReplaceIssuerKey {
+        account: PublicKey,
+        key: PublicKey,
+    },
 }
 
 impl ChangeAction {
@@ -113,6 +132,7 @@ pub struct RecoverCommittee {
 #[serde(deny_unknown_fields)]
 pub struct NodeAddress {
     pub key: PublicKey,
+    /// An issuer with a standby has two, separated by a comma.
     pub address: String,
     /// For a settlement node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -213,6 +233,14 @@ pub enum ChangeError {
     LastVenue(VenueId),
     #[error("the network already has these rules, or a version later than {0}")]
     RulesNotNew(u32),
+    #[error("this kind of change requires ledger rules 3, but the network has rules {0}; adopt them first")]
+    RulesTooOld(u32),
+    #[error("account {0} is already frozen")]
+    AlreadyFrozen(PublicKey),
+    #[error("account {0} is not frozen")]
+    NotFrozen(PublicKey),
+    #[error("account {0} is not an issuer's")]
+    UnknownIssuer(PublicKey),
     #[error("overlap_ms must be at most {max}, got {actual}")]
     OverlapTooLong { max: u64, actual: u64 },
     #[error("key {0} is not a valid Ed25519 public key")]
@@ -225,6 +253,9 @@ pub enum ChangeError {
     InvalidAddress { key: PublicKey, field: &'static str },
     #[error(transparent)]
     InvalidResult(#[from] GenesisError),
+    /// The receipt of their adoption is valid.
+    #[error(transparent)]
+    UnsupportedRules(crate::UnsupportedRules),
     #[error("the receipt is not that of a change")]
     WrongEvent,
     #[error("the receipt of change {number} is invalid: {source}")]

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 
 use crate::{
-    Change, ChangeAction, ChangeError, Event, GenesisError, GenesisSpec, Header, HeaderId, KeySet, NetworkId,
-    NodeAddress, Operators, Receipt, Revision, SignedChange, Venue, VenueCommittee, VenueId, VenueRevisions,
+    AccountRegistry, Change, ChangeAction, ChangeError, Event, GenesisError, GenesisSpec, Header, HeaderId,
+    KeySet, NetworkId, NodeAddress, Operators, Receipt, Revision, SignedChange, Venue, VenueCommittee,
+    VenueId, VenueRevisions,
     limits::{MAX_ADDRESS_BYTES, MAX_OVERLAP_MS, SETTLEMENT_NODE_COUNT, SETTLEMENT_WEAK_QUORUM},
 };
 
@@ -81,8 +82,9 @@ pub struct Configuration {
     key_sets: BTreeMap<KeySet, Venue>,
     retired_venues: BTreeSet<VenueId>,
     rules_revision: Revision,
-    /// Every key that a node has ever had.
+    /// Every key that a settlement node or a venue's node has ever had.
     node_keys: BTreeSet<PublicKey>,
+    accounts: AccountRegistry,
 }
 
 impl Configuration {
@@ -112,6 +114,10 @@ impl Configuration {
     /// Returns the number of the change that adopted the latest rules, or 0 for those of the genesis file.
     pub fn get_rules_revision(&self) -> Revision {
         self.rules_revision
+    }
+
+    pub fn get_accounts(&self) -> &AccountRegistry {
+        &self.accounts
     }
 
     pub fn get_current_epoch(&self) -> &Epoch {
@@ -251,6 +257,10 @@ impl Configuration {
         if number <= self.get_change_count() {
             return Ok(false);
         }
+        if let Some(rules) = receipt.get_event().find_unsupported_rules() {
+            receipt.verify(self, rng).map_err(|source| ChangeError::InvalidReceipt { number, source })?;
+            return Err(ChangeError::UnsupportedRules(rules));
+        }
         self.check_signed_change(signed)?;
         let &Header { height, parent, .. } = receipt.get_header();
         if let ChangeAction::RecoverCommittee(recovery) = &signed.change.action
@@ -289,6 +299,7 @@ impl Configuration {
             retired_venues: BTreeSet::new(),
             rules_revision: 0,
             node_keys: genesis.list_node_keys().copied().collect(),
+            accounts: AccountRegistry::new(&genesis),
             genesis,
         };
         for venue in 0..configuration.venues.len() as VenueId {
@@ -307,7 +318,7 @@ impl Configuration {
     fn append_change(&mut self, certified: CertifiedChange) -> Result<(), ChangeError> {
         let change = certified.get_change();
         self.current = self.compute_next_spec(change)?;
-        self.node_keys.extend(change.addresses.iter().map(|address| address.key));
+        self.node_keys.extend(self.current.list_node_keys());
         match change.action {
             ChangeAction::ReplaceSettlementNode { .. } | ChangeAction::RecoverCommittee(_) => {
                 self.epochs.push(Epoch {
@@ -327,6 +338,9 @@ impl Configuration {
                 self.add_key_sets(venue, &[VenueCommittee::Instruction], change.number);
             }
             ChangeAction::AdoptRules(_) => self.rules_revision = change.number,
+            ChangeAction::FreezeAccount { .. }
+            | ChangeAction::UnfreezeAccount { .. }
+            | ChangeAction::ReplaceIssuerKey { .. } => self.accounts.apply_change(change),
             ChangeAction::ReplaceOperators(_) | ChangeAction::ChangeMarket { .. } => {}
         }
         self.changes.push(certified);
@@ -356,7 +370,11 @@ impl Configuration {
         }
         let mut spec = self.current.clone();
         let new_keys = self.apply_action(&change.action, &mut spec)?;
-        if let Some(&key) = new_keys.iter().find(|key| self.node_keys.contains(key)) {
+        // Earlier rules let a node take an issuer's key, and their stored changes must stay valid.
+        let is_issuer_key = |key| {
+            self.get_rules().allows_account_changes() && self.accounts.find_issuer_account(key).is_some()
+        };
+        if let Some(&key) = new_keys.iter().find(|key| self.node_keys.contains(key) || is_issuer_key(key)) {
             return Err(ChangeError::ReusedKey(key));
         }
         check_keys(&new_keys)?;
@@ -433,7 +451,22 @@ impl Configuration {
                 (spec.version, spec.parameters.proof_scheme) = (rules.version, rules.proof_scheme);
                 Vec::new()
             }
+            ChangeAction::FreezeAccount { .. } | ChangeAction::UnfreezeAccount { .. } => {
+                self.check_account_change(action)?;
+                Vec::new()
+            }
+            ChangeAction::ReplaceIssuerKey { key, .. } => {
+                self.check_account_change(action)?;
+                vec![key]
+            }
         })
+    }
+
+    fn check_account_change(&self, action: &ChangeAction) -> Result<(), ChangeError> {
+        if !self.get_rules().allows_account_changes() {
+            return Err(ChangeError::RulesTooOld(self.version));
+        }
+        self.accounts.check_action(action)
     }
 
     fn check_supersession(&self, venue: VenueId, overlap_ms: u64) -> Result<(), ChangeError> {
@@ -471,10 +504,12 @@ fn check_addresses(change: &Change, new_keys: &[PublicKey]) -> Result<(), Change
         return Err(ChangeError::WrongAddressCount { expected, actual });
     }
     let is_settlement_node = change.action.ends_epoch();
+    let max_process_count =
+        if matches!(change.action, ChangeAction::ReplaceIssuerKey { .. }) { 2 } else { 1 };
+    let is_valid = |entry: &NodeAddress| entry.address.splitn(max_process_count, ',').all(is_valid_address);
     for &key in new_keys {
-        let entry =
-            (change.addresses.iter().find(|entry| entry.key == key && is_valid_address(&entry.address)))
-                .ok_or(ChangeError::InvalidAddress { key, field: "address" })?;
+        let entry = (change.addresses.iter().find(|entry| entry.key == key && is_valid(entry)))
+            .ok_or(ChangeError::InvalidAddress { key, field: "address" })?;
         if !entry.consensus_address.as_deref().map_or(!is_settlement_node, is_valid_address) {
             return Err(ChangeError::InvalidAddress { key, field: "consensus_address" });
         }

@@ -7,8 +7,8 @@ use smallvec::{SmallVec, smallvec};
 use vireo_crypto::{Commitment, Digest, PublicKey};
 
 use crate::{
-    BondBalance, BondChange, LineAssets, Memo, Note, Nullifier, Output, Party, PaymentEffects, Ranking,
-    SignedChange, VenueId, VenueStatus,
+    BondBalance, BondChange, ItemizedSet, LineAssets, Memo, NettingEffects, NettingSet, Note, Nullifier,
+    Output, Party, PaymentEffects, Ranking, SignedChange, VenueId, VenueStatus,
 };
 
 /// Identifies one trade and the accounts that it concerns.
@@ -61,7 +61,7 @@ impl PartyEffects {
         Self { spent_notes: Vec::new(), change: Vec::new(), memo: Memo(Vec::new()), hidden_change_count }
     }
 
-    /// Each party of a valid trade has an input, a change note and a memo, so only hidden effects are empty.
+    /// Each party of a valid trade has a memo, so only hidden effects are empty.
     pub fn is_hidden(&self) -> bool {
         self.spent_notes.is_empty() && self.change.is_empty() && self.memo.0.is_empty()
     }
@@ -176,6 +176,11 @@ pub enum Refusal {
         "the sender has created more notes than its payment budget allows, which is whole again within 41 s"
     )]
     PaymentBudgetExceeded,
+    #[error("a netting set has expired or is not open")]
+    SetClosed,
+    /// It is nobody's fault, so it precedes every refusal of a trade that counts as a failed match.
+    #[error("the operators have frozen the account or its counterparty's")]
+    AccountFrozen,
 }
 
 impl Refusal {
@@ -255,7 +260,7 @@ pub enum Event {
         /// The agent that holds the collateral, which follows every change.
         bond_issuer: PublicKey,
     },
-    /// A payment or bond operation failed. It consumes `digest`, the signed digest, so a replay has no effect.
+    /// A payment, a bond operation or a netting submission failed. It consumes `digest`, the signed digest, so a replay has no effect.
     ///
     /// There is no such event for a signer that the ledger has never seen, so an unknown key cannot grow the state.
     OperationRefused {
@@ -273,6 +278,21 @@ pub enum Event {
     WindowsStarted {
         certified_height: u64,
     },
+    /// Final for the order, but no settlement: a netted trade became an open obligation, and no note moved.
+    TradeBooked(Arc<TradeEffects>),
+    /// The obligations are in an open set, and the tenderer's net debit is in escrow.
+    SetTendered(Arc<ItemizedSet>),
+    /// Final: every obligation of the set has moved all its legs. The tenderer has the proceeds as notes.
+    SetSettled(Arc<NettingSet>),
+    /// Final: both parties have ended the set's obligations.
+    SetCancelled(Arc<NettingSet>),
+    /// The escrow became the tenderer's notes, and the obligations are open in their next generation.
+    SetReleased {
+        released: Arc<ItemizedSet>,
+        signer: PublicKey,
+    },
+    /// Follows the events of a netting submission's sets. Only its signer reads it.
+    NettingApplied(Arc<NettingEffects>),
 }
 
 /// A numbered sequence of events that one reader follows.
@@ -308,12 +328,33 @@ impl Event {
     /// Returns the trade that this event starts, advances or refuses.
     pub fn find_trade(&self) -> Option<&TradeReference> {
         match self {
-            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => Some(&effects.reference),
+            Self::TradeSettled(effects)
+            | Self::TradeBooked(effects)
+            | Self::ClaimAccepted { effects, .. } => Some(&effects.reference),
             Self::ClaimChallenged { reference, .. }
             | Self::ClaimDefended { reference, .. }
             | Self::ClaimSettled { reference, .. }
             | Self::ClaimRejected { reference, .. }
             | Self::InstructionRefused { reference, .. } => Some(reference),
+            Self::BatchExecuted { .. }
+            | Self::PaymentApplied(_)
+            | Self::BondChanged { .. }
+            | Self::OperationRefused { .. }
+            | Self::ConfigurationChanged(_)
+            | Self::WindowsStarted { .. }
+            | Self::SetTendered(_)
+            | Self::SetSettled(_)
+            | Self::SetCancelled(_)
+            | Self::SetReleased { .. }
+            | Self::NettingApplied(_) => None,
+        }
+    }
+
+    /// Returns the netting set that this event opens or closes.
+    pub fn find_set(&self) -> Option<&NettingSet> {
+        match self {
+            Self::SetTendered(itemized) | Self::SetReleased { released: itemized, .. } => Some(&itemized.set),
+            Self::SetSettled(set) | Self::SetCancelled(set) => Some(set),
             _ => None,
         }
     }
@@ -326,10 +367,12 @@ impl Event {
     pub fn list_streams(&self) -> Streams {
         let list_parties =
             |trade: &TradeReference| smallvec![Stream::Account(trade.client), Stream::Account(trade.dealer)];
+        let list_set_parties =
+            |set: &NettingSet| smallvec![Stream::Account(set.tenderer), Stream::Account(set.counterparty)];
         let mut streams: Streams = match self {
-            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => {
-                list_parties(&effects.reference)
-            }
+            Self::TradeSettled(effects)
+            | Self::TradeBooked(effects)
+            | Self::ClaimAccepted { effects, .. } => list_parties(&effects.reference),
             Self::ClaimSettled { reference, .. } | Self::InstructionRefused { reference, .. } => {
                 list_parties(reference)
             }
@@ -350,6 +393,11 @@ impl Event {
             Self::OperationRefused { account, .. } => smallvec![Stream::Account(*account)],
             Self::ConfigurationChanged(_) => smallvec![Stream::Changes],
             Self::WindowsStarted { .. } => Streams::new(),
+            Self::SetTendered(itemized) | Self::SetReleased { released: itemized, .. } => {
+                list_set_parties(&itemized.set)
+            }
+            Self::SetSettled(set) | Self::SetCancelled(set) => list_set_parties(set),
+            Self::NettingApplied(effects) => smallvec![Stream::Account(effects.account)],
         };
         streams.sort_unstable();
         streams.dedup();

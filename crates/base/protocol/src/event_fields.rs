@@ -32,6 +32,8 @@ pub(crate) enum SharedFields<'a> {
         sender: &'a PublicKey,
         payouts: &'a [Payout],
     },
+    /// Holds a [`Self::Trade`]. Its own tag keeps a booking from passing as a settled trade.
+    Booking(Box<Self>),
 }
 
 #[derive(BorshSerialize)]
@@ -78,6 +80,7 @@ impl Event {
                 spent_notes: _,
                 payouts,
             }) => SharedFields::Payment { kind: *kind, nullifier, digest, sender, payouts },
+            Self::TradeBooked(effects) => SharedFields::Booking(effects.get_shared_fields(None).into()),
             _ => SharedFields::Whole(self),
         }
     }
@@ -85,7 +88,9 @@ impl Event {
     /// Returns the fields that only the readers of `stream` may see.
     pub(crate) fn get_private_fields(&self, stream: &Stream) -> PrivateFields<'_> {
         match self {
-            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => (effects.find_party(stream))
+            Self::TradeSettled(effects)
+            | Self::TradeBooked(effects)
+            | Self::ClaimAccepted { effects, .. } => (effects.find_party(stream))
                 .map_or(PrivateFields::None, |party| PrivateFields::Party(effects.get_party(party))),
             Self::PaymentApplied(effects) if *stream == Stream::Account(effects.sender) => {
                 PrivateFields::SpentNotes(&effects.spent_notes)
@@ -96,7 +101,9 @@ impl Event {
 
     pub(crate) fn clear_private_fields(&mut self, stream: &Stream) {
         match self {
-            Self::TradeSettled(effects) | Self::ClaimAccepted { effects, .. } => {
+            Self::TradeSettled(effects)
+            | Self::TradeBooked(effects)
+            | Self::ClaimAccepted { effects, .. } => {
                 let effects = Arc::make_mut(effects);
                 match effects.find_party(stream) {
                     Some(Party::Client) => {

@@ -153,7 +153,7 @@ pub struct GenesisSpec {
     pub operators: Operators,
     pub settlement_nodes: [PublicKey; SETTLEMENT_NODE_COUNT],
     pub venues: Vec<Venue>,
-    /// Indexed by [`crate::AssetId::get_issuer_index`].
+    /// Their accounts, indexed by [`crate::AssetId::get_issuer_index`]. [`crate::AccountRegistry`] has their keys.
     pub issuers: Vec<PublicKey>,
     /// The agent that holds the collateral behind bond accounts, and signs their top-ups.
     pub bond_issuer: PublicKey,

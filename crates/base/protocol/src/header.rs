@@ -1,13 +1,18 @@
 //! Post-execution headers, their 11-of-16 certificates, and the receipts that hang from them.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, MerklePath, MerkleTree, PublicKey, Signature, SignatureBatch, hash};
 
-use crate::{Configuration, KeySet, NetworkId, Record, compute_record_digests, limits::SETTLEMENT_QUORUM};
+use crate::{
+    Configuration, Descendants, KeySet, NetworkId, Record, compute_record_digests, limits::SETTLEMENT_QUORUM,
+};
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -64,7 +69,7 @@ pub struct HeaderId {
 /// Two different headers of one height are certified, which takes more faults than the committee tolerates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "ledger_fork: this node holds header {} at height {}, but the committee has certified {other_digest} there; see docs/recovery.md",
+    "ledger_fork: this node holds header {} at height {}, but the committee has certified {other_digest} there; see docs/operating/recovery.md",
     .held.digest,
     .held.height
 )]
@@ -87,6 +92,8 @@ pub enum QuorumError {
     WrongEpoch { expected: u32, actual: u32 },
     #[error("a signature of the certificate is invalid")]
     InvalidSignature,
+    #[error("the header at height {0} needs its own signatures, or is no ancestor of the signed header")]
+    InvalidDescendants(u64),
 }
 
 /// Checks that `signatures` come from exactly `quorum` distinct members, and adds them to `batch`.
@@ -108,37 +115,87 @@ pub(crate) fn add_quorum_signatures(
         previous_index = Some(index);
     }
     for (index, signature) in signatures {
-        batch.add(&members[usize::from(*index)], digest, signature);
+        batch.add_of_committee_member(&members[usize::from(*index)], digest, signature);
     }
     Ok(())
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedHeader {
     pub header: Header,
     /// Eleven indexes into the epoch's settlement nodes, in ascending order, with their signatures.
     pub signatures: Vec<(u8, Signature)>,
+    /// Present if `signatures` cover a later header, which only a block without records allows.
+    pub descendants: Option<Box<Descendants>>,
+}
+
+/// Set in the encoded count of a certificate's signatures if `descendants` follow them.
+const DESCENDANTS_FLAG: u32 = 1 << 31;
+
+impl BorshSerialize for CertifiedHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { header, signatures, descendants } = self;
+        let flagged_count = signatures.len() as u32 | descendants.as_ref().map_or(0, |_| DESCENDANTS_FLAG);
+        borsh::to_writer(&mut *writer, &(header, flagged_count))?;
+        signatures.iter().try_for_each(|signature| borsh::to_writer(&mut *writer, signature))?;
+        descendants.iter().try_for_each(|descendants| descendants.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for CertifiedHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, flagged_count): (_, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        let signature_count = (flagged_count & !DESCENDANTS_FLAG).to_le_bytes();
+        let signatures = Vec::deserialize_reader(&mut signature_count.chain(&mut *reader))?;
+        let descendants =
+            (flagged_count & DESCENDANTS_FLAG != 0).then(|| Box::deserialize_reader(reader)).transpose()?;
+        Ok(Self { header, signatures, descendants })
+    }
 }
 
 impl CertifiedHeader {
+    pub fn new(header: Header, signatures: Vec<(u8, Signature)>) -> Self {
+        Self { header, signatures, descendants: None }
+    }
+
     pub fn verify(&self, configuration: &Configuration, rng: &mut impl CryptoRng) -> Result<(), QuorumError> {
-        let epoch = configuration.find_epoch(self.header.height);
-        if self.header.epoch > configuration.get_current_epoch().number {
-            return Err(QuorumError::UnknownEpoch(self.header.epoch));
-        }
-        if self.header.epoch != epoch.number {
-            return Err(QuorumError::WrongEpoch { expected: epoch.number, actual: self.header.epoch });
-        }
-        let digest = self.header.compute_digest(configuration.get_network_id());
+        Self::verify_all([self], configuration, rng)
+    }
+
+    /// Verifies the signatures of all `certificates` in one batch.
+    pub fn verify_all<'a>(
+        certificates: impl IntoIterator<Item = &'a Self>,
+        configuration: &Configuration,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), QuorumError> {
         let mut batch = SignatureBatch::new();
-        add_quorum_signatures(
-            &epoch.settlement_nodes,
-            SETTLEMENT_QUORUM,
-            &digest,
-            &self.signatures,
-            &mut batch,
-        )?;
+        for certificate in certificates {
+            certificate.add_signatures(configuration, &mut batch)?;
+        }
         batch.verify(rng).map_err(|_| QuorumError::InvalidSignature)
+    }
+
+    fn add_signatures(
+        &self,
+        configuration: &Configuration,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), QuorumError> {
+        let (network_id, header) = (configuration.get_network_id(), self.get_signed_header());
+        if self.descendants.as_ref().is_some_and(|chain| !chain.extends_header(network_id, &self.header)) {
+            return Err(QuorumError::InvalidDescendants(self.header.height));
+        }
+        // The ancestor's epoch decides, so that no other committee can certify it through a header of its own.
+        let epoch = configuration.find_epoch(self.header.height);
+        for actual in [self.header.epoch, header.epoch] {
+            if actual > configuration.get_current_epoch().number {
+                return Err(QuorumError::UnknownEpoch(actual));
+            }
+            if actual != epoch.number {
+                return Err(QuorumError::WrongEpoch { expected: epoch.number, actual });
+            }
+        }
+        let digest = header.compute_digest(network_id);
+        add_quorum_signatures(&epoch.settlement_nodes, SETTLEMENT_QUORUM, &digest, &self.signatures, batch)
     }
 }
 

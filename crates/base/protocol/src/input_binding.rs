@@ -10,6 +10,7 @@ use vireo_crypto::{Digest, hash_all};
 use crate::{OrderAuthorization, trade::ORDER_TAG_DOMAIN};
 
 const DATE_BOUND_FLAG: u8 = 0x80;
+const NETTED_FLAG: u8 = 0x40;
 
 /// How the digest of an [`OrderAuthorization`] covers its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,8 +69,8 @@ pub(crate) fn compute_hidden_digests(orders: &[&OrderAuthorization]) -> Vec<Opti
     orders.iter().map(select_digests).collect()
 }
 
-/// The byte of `is_claim_allowed` also holds the variants of `input_binding` and `date_bound`, whose contents come last.
-/// A direct order without a bound thus has the encoding of rules 1.
+/// The byte of `is_claim_allowed` also holds `is_netted` and the variants of `input_binding` and `date_bound`, whose
+/// contents come last. A direct order without a bound thus has the encoding of rules 1.
 impl BorshSerialize for OrderAuthorization {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         let Self {
@@ -84,13 +85,17 @@ impl BorshSerialize for OrderAuthorization {
             terms_digest,
             input_binding,
             date_bound,
+            is_netted,
         } = self;
         let (variant, content): (u8, &[u8]) = match input_binding {
             InputBinding::Direct => (0, &[]),
             InputBinding::Salted(salt) => (1, salt),
             InputBinding::Withheld(digest) => (2, &digest.0),
         };
-        let flags = date_bound.map_or(0, |_| DATE_BOUND_FLAG) | variant << 1 | u8::from(*is_claim_allowed);
+        let flags = date_bound.map_or(0, |_| DATE_BOUND_FLAG)
+            | if *is_netted { NETTED_FLAG } else { 0 }
+            | variant << 1
+            | u8::from(*is_claim_allowed);
         (client, order_tag, attempt, inputs, lines, venues, flags, expiry_ms, terms_digest)
             .serialize(writer)?;
         writer.write_all(content)?;
@@ -103,7 +108,7 @@ impl BorshDeserialize for OrderAuthorization {
         let (client, order_tag, attempt, inputs, lines, venues) =
             BorshDeserialize::deserialize_reader(reader)?;
         let (flags, expiry_ms, terms_digest): (u8, _, _) = BorshDeserialize::deserialize_reader(reader)?;
-        let input_binding = match (flags & !DATE_BOUND_FLAG) >> 1 {
+        let input_binding = match (flags & !(DATE_BOUND_FLAG | NETTED_FLAG)) >> 1 {
             0 => InputBinding::Direct,
             1 => InputBinding::Salted(BorshDeserialize::deserialize_reader(reader)?),
             2 => InputBinding::Withheld(BorshDeserialize::deserialize_reader(reader)?),
@@ -130,6 +135,7 @@ impl BorshDeserialize for OrderAuthorization {
             terms_digest,
             input_binding,
             date_bound,
+            is_netted: flags & NETTED_FLAG != 0,
         })
     }
 }

@@ -2,11 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Commitment, Digest, Proof, Signature, compress_all, hash};
+use vireo_crypto::{
+    Commitment, DecodingHint, Digest, Proof, Signature, compress_all, compute_commitment_hints,
+    compute_signature_hints, hash,
+};
 
 use crate::{
     DecisionCertificate, DecodedValues, NetworkId, ProvedDecision, Trade, TradeValues, VenueId,
-    VenueRevisions, compute_trade_digests, decompress_trades,
+    VenueRevisions, compute_trade_digests, decompress_trades, trade_values::list_commitments,
 };
 
 #[derive(
@@ -78,12 +81,64 @@ pub struct InstructionBatch {
     /// Names the [`crate::Rules`] of `proof`. Only the encoding of a [`crate::Submission`] holds it.
     #[borsh(skip)]
     pub rules_revision: crate::Revision,
+    /// Only a submission on its way to a settlement node has any.
+    #[borsh(skip)]
+    pub hints: BatchHints,
+}
+
+/// The hints with which 11 verifiers decode a batch's points, at a tenth of the cost. They affect no result, so no digest
+/// or signature covers them. Any list may be too short.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchHints {
+    /// For each instruction, those of the order's and of the quote's signature.
+    pub signatures: Vec<DecodingHint>,
+    /// Those of [`decompress_trades`] with [`DecodedValues::All`].
+    pub trades: Vec<DecodingHint>,
+    /// Those of [`InstructionBatch::change`].
+    pub change: Vec<DecodingHint>,
+    /// Those of [`InstructionBatch::proof`].
+    pub proof: Vec<DecodingHint>,
+}
+
+impl BatchHints {
+    pub(crate) const LIST_COUNT: usize = 4;
+
+    /// Computes the hints of `instructions`, and returns them with the result of [`list_change`].
+    pub fn compute_with_change(instructions: &[Instruction]) -> (Self, Vec<Commitment>) {
+        let trades = instructions.iter().map(|instruction| &instruction.trade);
+        let commitments = list_commitments(trades.clone(), DecodedValues::All).unwrap_or_default();
+        let trade_hints = compute_commitment_hints(&commitments);
+        let change = encode_change(instructions, DecodedValues::All, &trade_hints);
+        let signatures =
+            compute_signature_hints(trades.flat_map(|trade| [trade.order.signature, trade.quote.signature]));
+        (
+            Self {
+                signatures,
+                trades: trade_hints,
+                change: compute_commitment_hints(&change),
+                proof: Vec::new(),
+            },
+            change,
+        )
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.signatures.len() + self.trades.len() + self.change.len() + self.proof.len()
+    }
 }
 
 /// Returns the change commitments of each instruction in order, or none at all if a trade is malformed.
 pub fn list_change(instructions: &[Instruction]) -> Vec<Commitment> {
+    encode_change(instructions, DecodedValues::LegsAndChange, &[])
+}
+
+fn encode_change(
+    instructions: &[Instruction],
+    decoded: DecodedValues,
+    hints: &[DecodingHint],
+) -> Vec<Commitment> {
     let trades = instructions.iter().map(|instruction| &instruction.trade);
-    let values = decompress_trades(trades, DecodedValues::LegsAndChange).unwrap_or_default();
+    let values = decompress_trades(trades, decoded, hints).unwrap_or_default();
     compress_all(&Vec::from_iter(values.iter().flat_map(TradeValues::list_change)))
 }
 

@@ -17,7 +17,8 @@ pub const DECISION_WEAK_QUORUM: usize = DECISION_FAULT_BOUND + 1;
 pub const INSTRUCTION_THRESHOLD: usize = 3;
 
 pub const MAX_LINES_PER_ORDER: usize = 128;
-pub const MAX_QUOTES_PER_ORDER: usize = 64;
+/// Under the latest rules. See [`crate::Rules::get_max_quote_count`].
+pub const MAX_QUOTES_PER_ORDER: usize = 128;
 pub const MAX_VENUES_PER_ORDER: usize = 2;
 /// Applies to an order, a quote and a payment separately.
 pub const MAX_INPUT_NOTES: usize = 1024;
@@ -30,6 +31,10 @@ pub const MAX_CHALLENGES_PER_BATCH: usize = 4096;
 /// The number of range-proved values in one submission.
 pub const MAX_PROVED_VALUES: usize = 8192;
 pub const MAX_SUBMISSION_BYTES: usize = 8 << 20;
+/// It replaces [`MAX_INPUT_NOTES`] for a netting submission.
+pub const MAX_NETTING_BYTES: usize = 1 << 20;
+/// A shorter tender could be false evidence that its counterparty has failed to settle.
+pub const MIN_SET_LIFETIME_MS: u32 = 30_000;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_CURSORS_PER_READ: usize = 8192;
 

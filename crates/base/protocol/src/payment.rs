@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Proof, PublicKey, Signature, hash};
 
-use crate::{InputNote, Memo, NetworkId, Note, Nullifier, Output};
+use crate::{InputNote, IssuerKeyId, Memo, NetworkId, Note, Nullifier, Output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -74,6 +74,21 @@ pub struct Payment {
     /// Names the [`crate::Rules`] of `proof`. Only the encoding of a [`crate::Submission`] holds it.
     #[borsh(skip)]
     pub rules_revision: crate::Revision,
+    /// Names the issuer's key that signs a deposit or gives `issuer_signature`. It is encoded like `rules_revision`.
+    #[borsh(skip)]
+    pub issuer_revision: crate::Revision,
+}
+
+impl Payment {
+    /// Returns `None` for a transfer, which no issuer signs.
+    pub fn find_issuer_key_id(&self) -> Option<IssuerKeyId> {
+        let account = match self.body.kind {
+            PaymentKind::Transfer => return None,
+            PaymentKind::Deposit => self.body.sender,
+            PaymentKind::Withdrawal | PaymentKind::Redemption => self.body.payouts.first()?.owner,
+        };
+        Some(IssuerKeyId { account, revision: self.issuer_revision })
+    }
 }
 
 /// What an applied payment did to the ledger.

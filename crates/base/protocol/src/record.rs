@@ -206,7 +206,7 @@ mod tests {
     }
 
     /// Returns one record of each event that has private fields. The dealer spends `note_count` notes in each.
-    fn create_records(note_count: usize) -> [Record; 3] {
+    fn create_records(note_count: usize) -> [Record; 4] {
         let ranking = Ranking { side: Side::Buy, winner: OUTPUT.commitment };
         let payment = PaymentEffects {
             kind: PaymentKind::Transfer,
@@ -219,6 +219,7 @@ mod tests {
         let effects = std::sync::Arc::new(create_trade(note_count));
         let events = [
             Event::TradeSettled(effects.clone()),
+            Event::TradeBooked(effects.clone()),
             Event::ClaimAccepted { effects, ranking, evidence_weight: 4, challenge_deadline_ms: 1 },
             Event::PaymentApplied(payment),
         ];
@@ -249,6 +250,12 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn give_a_booked_and_a_settled_trade_different_digests() {
+        let [settled, booked, ..] = create_records(0);
+        assert_ne!(settled.compute_digest(), booked.compute_digest());
     }
 
     #[test]

@@ -62,8 +62,23 @@ impl Rules {
         self.version >= 3
     }
 
+    /// Returns how many dealers one order may ask.
+    pub fn get_max_quote_count(self) -> usize {
+        if self.version >= 3 { crate::limits::MAX_QUOTES_PER_ORDER } else { 64 }
+    }
+
     /// Returns whether a quote may have a [`crate::QuoteAuthorization::max_wall_time_ms`].
     pub fn allows_quote_wall_bounds(self) -> bool {
+        self.version >= 3
+    }
+
+    /// Returns whether an order may be netted, and a [`crate::Netting`] is valid.
+    pub fn allows_netting(self) -> bool {
+        self.version >= 3
+    }
+
+    /// Returns whether a change may freeze an account, or replace an issuer's key.
+    pub fn allows_account_changes(self) -> bool {
         self.version >= 3
     }
 

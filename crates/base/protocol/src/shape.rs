@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Decision, InputBinding, InputNote, Memo, OrderAuthorization, QuoteAuthorization, Rules, Trade, VenueId,
-    limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
+    limits::{MAX_INPUT_NOTES, MAX_LINES_PER_ORDER, MAX_VENUES_PER_ORDER},
     list_input_assets,
 };
 
@@ -27,6 +27,10 @@ pub enum ShapeError {
     DateBoundNotAllowed,
     #[error("the rules do not allow a quote with a max_wall_time_ms")]
     WallTimeBoundNotAllowed,
+    #[error("the rules do not allow netting")]
+    NettingNotAllowed,
+    #[error("a netted order cannot allow a claim")]
+    NettedClaim,
 }
 
 pub fn check_count(field: &'static str, actual: usize, min: usize, max: usize) -> Result<(), ShapeError> {
@@ -48,7 +52,23 @@ pub fn check_inputs(inputs: &[InputNote]) -> Result<(), ShapeError> {
 impl OrderAuthorization {
     pub fn check_shape(&self, venue: VenueId) -> Result<(), ShapeError> {
         self.check_lines_and_venues(venue)?;
-        check_inputs(&self.inputs)
+        self.check_party_inputs(&self.inputs)
+    }
+
+    /// Checks the inputs of the order or of its quote.
+    fn check_party_inputs(&self, inputs: &[InputNote]) -> Result<(), ShapeError> {
+        if self.is_netted {
+            check_count("input notes of a netted trade", inputs.len(), 0, 0)
+        } else {
+            check_inputs(inputs)
+        }
+    }
+
+    pub fn check_netting(&self, rules: Rules) -> Result<(), ShapeError> {
+        if self.is_netted && !rules.allows_netting() {
+            return Err(ShapeError::NettingNotAllowed);
+        }
+        Ok(())
     }
 
     pub fn check_input_binding(&self, rules: Rules) -> Result<(), ShapeError> {
@@ -72,6 +92,9 @@ impl OrderAuthorization {
         if !self.venues.contains(&venue) {
             return Err(ShapeError::VenueNotAllowed(venue));
         }
+        if self.is_netted && self.is_claim_allowed {
+            return Err(ShapeError::NettedClaim);
+        }
         Ok(())
     }
 }
@@ -89,7 +112,7 @@ impl QuoteAuthorization {
         if self.dealer == order.client {
             return Err(ShapeError::SelfTrade);
         }
-        check_inputs(&self.inputs)
+        order.check_party_inputs(&self.inputs)
     }
 }
 
@@ -115,13 +138,13 @@ impl Trade {
 }
 
 impl Decision {
-    pub fn check_shape(&self) -> Result<(), ShapeError> {
-        check_count("rivals", self.rivals.len(), 0, MAX_QUOTES_PER_ORDER - 1)?;
+    pub fn check_shape(&self, rules: Rules) -> Result<(), ShapeError> {
+        check_count("rivals", self.rivals.len(), 0, rules.get_max_quote_count() - 1)?;
         if self.rivals.is_sorted() { Ok(()) } else { Err(ShapeError::UnsortedRivals) }
     }
 }
 
 /// Checks that a claim's `evidence_weight` is within the range of [`Decision::get_evidence_weight`].
-pub fn check_evidence_weight(evidence_weight: u16) -> Result<(), ShapeError> {
-    check_count("quotes in evidence_weight", evidence_weight.into(), 4, MAX_QUOTES_PER_ORDER)
+pub fn check_evidence_weight(evidence_weight: u16, rules: Rules) -> Result<(), ShapeError> {
+    check_count("quotes in evidence_weight", evidence_weight.into(), 4, rules.get_max_quote_count())
 }

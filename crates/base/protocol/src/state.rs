@@ -25,6 +25,10 @@ pub enum StateKey {
     Salt,
     /// One slot of the table of [`BlockWindows`]. A slot is reused once its windows have ended.
     Windows(u32),
+    /// Present for an account that has ever been frozen.
+    IsFrozen(PublicKey),
+    /// Present for an issuer's account whose key a change has replaced.
+    IssuerRevision(PublicKey),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +43,8 @@ pub enum StateValue {
     PaymentBudget(PaymentBudget),
     Salt(Digest),
     Windows(BlockWindows),
+    IsFrozen(bool),
+    Revision(crate::Revision),
 }
 
 /// The windows of all claims and challenges of one block, or of consecutive blocks with one ledger time.

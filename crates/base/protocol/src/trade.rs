@@ -104,6 +104,9 @@ pub struct OrderAuthorization {
     pub input_binding: InputBinding,
     /// Present if a roll could detach a coupon that the accrued interest includes. Rules 1 allow none.
     pub date_bound: Option<DateBound>,
+    /// Whether the trade books a [`crate::Obligation`] instead of moving notes. The order and its quote then have no
+    /// inputs, and the trade is proven. Rules 1 and 2 allow none.
+    pub is_netted: bool,
 }
 
 impl OrderAuthorization {
@@ -117,6 +120,7 @@ impl OrderAuthorization {
     }
 
     /// Returns what the digest of an order covers if that replaces its tag and its inputs by their digests.
+    /// The digest's domain covers `is_netted`.
     fn get_salted_fields(&self, tag_digest: Digest, input_digest: Digest) -> impl BorshSerialize {
         let Self {
             client,
@@ -130,6 +134,7 @@ impl OrderAuthorization {
             terms_digest,
             input_binding: _,
             date_bound,
+            is_netted: _,
         } = self;
         (
             client,
@@ -151,12 +156,21 @@ pub fn compute_order_digests(network_id: &NetworkId, orders: &[&OrderAuthorizati
     let hidden_digests = compute_hidden_digests(orders);
     let orders = || orders.iter().zip(&hidden_digests);
     let direct_values = orders().filter(|(_, hidden)| hidden.is_none()).map(|(order, _)| (network_id, order));
-    let salted_values = orders().filter_map(|(order, hidden)| {
-        hidden.map(|hidden| (network_id, order.get_salted_fields(hidden.tag, hidden.inputs)))
-    });
-    let mut digests = [hash_all("vireo/order", direct_values), hash_all("vireo/salted-order", salted_values)]
-        .map(Vec::into_iter);
-    hidden_digests.iter().filter_map(|hidden| digests[usize::from(hidden.is_some())].next()).collect()
+    let list_salted_values = |is_netted| {
+        orders().filter(move |(order, _)| order.is_netted == is_netted).filter_map(|(order, hidden)| {
+            hidden.map(|hidden| (network_id, order.get_salted_fields(hidden.tag, hidden.inputs)))
+        })
+    };
+    let mut direct_digests = hash_all("vireo/order", direct_values).into_iter();
+    let mut immediate_digests = hash_all("vireo/salted-order", list_salted_values(false)).into_iter();
+    let mut netted_digests = hash_all("vireo/netted-order", list_salted_values(true)).into_iter();
+    orders()
+        .filter_map(|(order, hidden)| match hidden {
+            None => direct_digests.next(),
+            Some(_) if order.is_netted => netted_digests.next(),
+            Some(_) => immediate_digests.next(),
+        })
+        .collect()
 }
 
 pub(crate) const ORDER_TAG_DOMAIN: &str = "vireo/order-tag-digest";

@@ -3,7 +3,9 @@
 use std::ops::{Add, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, InvalidCommitment, Point, Product, Relation, decompress_all};
+use vireo_crypto::{
+    Commitment, DecodingHint, InvalidCommitment, Point, Product, Relation, decompress_with_hints,
+};
 
 use crate::{AssetId, InputNote, LineAssets, OrderLine, Party, Side, Trade, list_input_assets};
 
@@ -26,7 +28,7 @@ pub struct LineValues<T> {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct TradeValues<T> {
     pub lines: Vec<LineValues<T>>,
-    /// The client's inputs minus its legs, in the order of [`list_input_assets`].
+    /// The client's inputs minus its legs, in the order of [`list_input_assets`]. Empty for a netted trade.
     pub client_change: Vec<(AssetId, T)>,
     pub dealer_change: Vec<(AssetId, T)>,
 }
@@ -136,7 +138,7 @@ pub enum DecodedValues {
 
 impl Trade {
     pub fn decompress_values(&self) -> Result<TradeValues<Point>, TradeError> {
-        Ok(decompress_trades([self].into_iter(), DecodedValues::All)?.remove(0))
+        Ok(decompress_trades([self].into_iter(), DecodedValues::All, &[])?.remove(0))
     }
 
     /// Appends the commitments in the order in which [`Self::read_values`] takes their points.
@@ -188,20 +190,29 @@ impl Trade {
                     None => funding.push((input.asset, point)),
                 }
             }
-            subtract_legs(party, funding, &lines)
+            if self.order.body.is_netted { Ok(Vec::new()) } else { subtract_legs(party, funding, &lines) }
         });
         Ok(TradeValues { lines, client_change: client_change?, dealer_change: dealer_change? })
     }
+}
+
+/// Lists the commitments that [`decompress_trades`] decodes, in the order of its hints.
+pub(crate) fn list_commitments<'a>(
+    mut trades: impl Iterator<Item = &'a Trade>,
+    decoded: DecodedValues,
+) -> Result<Vec<Commitment>, TradeError> {
+    let mut commitments = Vec::with_capacity(12 * trades.size_hint().0);
+    trades.try_for_each(|trade| trade.append_commitments(decoded, &mut commitments))?;
+    Ok(commitments)
 }
 
 /// Decodes the commitments of `trades` together, and derives their change. Fails if any trade is malformed.
 pub fn decompress_trades<'a>(
     trades: impl Iterator<Item = &'a Trade> + Clone,
     decoded: DecodedValues,
+    hints: &[DecodingHint],
 ) -> Result<Vec<TradeValues<Point>>, TradeError> {
-    let mut commitments = Vec::with_capacity(12 * trades.size_hint().0);
-    trades.clone().try_for_each(|trade| trade.append_commitments(decoded, &mut commitments))?;
-    let points = decompress_all(&commitments)?;
+    let points = decompress_with_hints(&list_commitments(trades.clone(), decoded)?, hints)?;
     let mut unread_points = &points[..];
     trades.map(|trade| trade.read_values(decoded, &mut unread_points)).collect()
 }

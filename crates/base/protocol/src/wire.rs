@@ -1,12 +1,15 @@
 //! Typed messages between authenticated peers, independent of any socket.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use vireo_crypto::PublicKey;
 
-use crate::{Configuration, LedgerFork};
+use crate::{Configuration, StopReason};
 
 /// Identifies the type of a payload. The numbers are part of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -78,8 +81,19 @@ impl Envelope {
         if self.channel != M::CHANNEL {
             return Err(error);
         }
-        borsh::from_slice(&self.payload).map_err(|_| error)
+        borsh::from_slice(&self.payload).map_err(|_| {
+            // A request and its reply share that channel, and are told apart by decoding.
+            UNDECODABLE_PAYLOAD_COUNT.fetch_add((self.channel != Channel::Status).into(), Ordering::Relaxed);
+            error
+        })
     }
+}
+
+static UNDECODABLE_PAYLOAD_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how often [`Envelope::decode`] has refused a payload of the expected channel in this process.
+pub fn count_undecodable_payloads() -> u64 {
+    UNDECODABLE_PAYLOAD_COUNT.load(Ordering::Relaxed)
 }
 
 impl std::fmt::Debug for Envelope {
@@ -102,7 +116,7 @@ pub struct Outbox {
     /// A configuration that the core has newly learned. Its addresses must reach the transport before `envelopes`.
     pub configuration: Option<Arc<Configuration>>,
     /// The process must stop, and send none of `envelopes`.
-    pub fork: Option<LedgerFork>,
+    pub stop_reason: Option<StopReason>,
 }
 
 impl Outbox {

@@ -1,14 +1,13 @@
 //! What is stored, and where the other replicas are.
 
-use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, fmt::Debug, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use vireo_crypto::{Secret, SigningKey};
 use vireo_protocol::NetworkId;
-use vireo_runtime::LogOptions;
+use vireo_runtime::{LogOptions, REPLICA_COUNT, TABLE_DIRECTORY};
 
 use crate::{RAFT_DIRECTORY, StorageError};
 
-pub const REPLICA_COUNT: u8 = 3;
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// All replicas must list the same names of logs and files.
@@ -59,7 +58,17 @@ pub enum StartMode {
     WithPeers,
     /// An operator's decision to continue from this disk, which loses whatever it lacks. The peers move their data aside
     /// when they return. It must never be stored in a configuration file, since every such start supersedes the peers.
+    /// It is refused on an empty disk, and while a peer that has data answers.
     Alone,
+}
+
+/// State outside the data directory, which outlasts the loss of the group's whole history. A starting replica exchanges
+/// it with each peer before it counts that peer's answer. Both methods run on the storage thread.
+pub trait ExternalState: Debug + Send + Sync {
+    fn read_state(&self) -> Vec<u8>;
+
+    /// Durably keeps whatever is newer in a peer's `state`.
+    fn merge_state(&self, state: &[u8]);
 }
 
 #[derive(Clone, Debug)]
@@ -72,7 +81,9 @@ pub struct GroupConfig {
     pub node_secret: Secret,
     pub network_id: NetworkId,
     pub start_mode: StartMode,
-    /// A follower starts an election after 3 to 4 times this without a leader. It must be the same on all replicas, and
+    pub external_state: Option<Arc<dyn ExternalState>>,
+    /// A follower starts an election after 3.3 to 4 times this without a leader, or 2.1 times if the leader's connection has
+    /// closed. It must be the same on all replicas, and
     /// above their round-trip time.
     pub election_timeout: Duration,
     /// A peer that is silent this long loses its vote until it has caught up.
@@ -98,6 +109,7 @@ impl GroupConfig {
             node_secret,
             network_id,
             start_mode: StartMode::WithPeers,
+            external_state: None,
             election_timeout: Duration::from_millis(150),
             demotion_timeout: Duration::from_secs(5),
             checkpoint_interval: Duration::from_secs(10),
@@ -119,9 +131,9 @@ impl GroupConfig {
         self.election_timeout * 2
     }
 
-    /// A sixth below the lease, which allows for clocks of different rates.
+    /// A tenth below the lease, which allows for clocks of different rates.
     pub(crate) fn get_fence_timeout(&self) -> Duration {
-        self.election_timeout * 5 / 3
+        self.election_timeout * 9 / 5
     }
 
     /// A session ends after this long without a quorum.
@@ -155,7 +167,7 @@ fn has_port(address: &str) -> bool {
 
 impl StorageConfig {
     pub(crate) fn check_values(&self) -> Result<(), StorageError> {
-        let mut used_names = BTreeSet::from([RAFT_DIRECTORY, "", ".", ".."]);
+        let mut used_names = BTreeSet::from([RAFT_DIRECTORY, TABLE_DIRECTORY, "", ".", ".."]);
         let mut names = self.logs.iter().map(|log| log.name).chain(self.files.iter().map(|file| file.name));
         let problem = match names.find(|name| name.contains('/') || !used_names.insert(name)) {
             Some(name) => Some(format!("the name {name:?} of a log or file is repeated, reserved or a path")),

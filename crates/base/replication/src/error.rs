@@ -32,6 +32,21 @@ pub enum StorageError {
     ForeignHistory { path: PathBuf },
     #[error("{path} holds one of three replicas, whose logs may lack committed entries; configure its peers")]
     ReplicatedDirectory { path: PathBuf },
+    #[error(
+        "cannot start alone, since {path} has no data; restore a backup there first, or start all three replicas normally"
+    )]
+    EmptyStartAlone { path: PathBuf },
+    #[error(
+        "cannot start alone, since replica {replica_index} runs at {address} and its data may be newer; start this replica \
+         normally, or stop that one to give up its data"
+    )]
+    RunningPeer { replica_index: u8, address: String },
+    #[error(
+        "replica {replica_index} already runs at {address}; stop that process first, or correct this one's replica_index"
+    )]
+    RunningReplica { replica_index: u8, address: String },
+    #[error("a later process has started with replica_index {replica_index}, and has replaced this one")]
+    SupersededProcess { replica_index: u8 },
     #[error("{path} has format version {version}, expected {expected}")]
     UnsupportedVersion { path: PathBuf, version: u32, expected: u32 },
     #[error("{path} is damaged: {reason}")]
@@ -44,6 +59,8 @@ pub enum StorageError {
     Log(#[from] LogError),
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    Table(#[from] vireo_lsm::TreeError),
     #[error(transparent)]
     Transport(#[from] TransportError),
 }

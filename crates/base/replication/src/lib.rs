@@ -1,4 +1,4 @@
-//! A node's logs and files, on one disk or replicated with Raft across three.
+//! A node's logs, files and table, on one disk or replicated with Raft across three.
 //!
 //! [`Storage`] hands out a [`Session`] whenever this replica may write. A caller reads its logs, rebuilds its state,
 //! writes until the session ends, drops that state, and waits for the next session. That code is the same for one
@@ -12,6 +12,7 @@
 //!
 //! `journal/replication.md` has the safety arguments and the measurements.
 
+mod cache;
 mod config;
 mod error;
 mod group;
@@ -19,9 +20,12 @@ mod session;
 mod single;
 mod storage;
 mod streams;
+mod table;
 
-pub use config::{FileSpec, GroupConfig, LogSpec, REPLICA_COUNT, Retention, StartMode, StorageConfig};
+pub use cache::Cache;
+pub use config::{ExternalState, FileSpec, GroupConfig, LogSpec, Retention, StartMode, StorageConfig};
 pub use error::StorageError;
-pub use group::{Obstacle, RAFT_DIRECTORY, ReplicaMessage};
-pub use session::{LogWriter, MAX_WRITE_BYTES, Session, StartKind};
-pub use storage::{ReplicaState, Status, Storage};
+pub use group::{Obstacle, ReplicaMessage};
+pub use session::{Continuity, LogWriter, MAX_WRITE_BYTES, Session, StartKind};
+pub use storage::{Status, Storage};
+pub use vireo_runtime::{RAFT_DIRECTORY, REPLICA_COUNT, ReplicaState};

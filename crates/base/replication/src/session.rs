@@ -3,6 +3,7 @@
 use std::{
     sync::{
         Arc,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, TryRecvError},
     },
     time::Duration,
@@ -10,10 +11,11 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc::UnboundedSender, oneshot, watch};
-use vireo_runtime::{LogCommand, LogEntry};
+use vireo_protocol::Release;
+use vireo_runtime::{LogCommand, LogEntry, TableReader};
 
 use crate::{
-    ReplicaState, Status, StorageConfig, StorageError,
+    Cache, ReplicaState, Status, StorageConfig, StorageError,
     streams::{Operation, Streams},
 };
 
@@ -30,6 +32,15 @@ pub enum StartKind {
     Takeover,
     /// The logs may be older than what was committed, if more than one disk has lost data.
     Restart,
+}
+
+/// A run of sessions between which no committed write can have been lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Continuity {
+    /// Random. Two sessions with one id belong to one run.
+    pub id: u64,
+    /// A lower bound on how long the run had lasted before this session. It is 0 after a [`StartKind::Restart`].
+    pub prior_uptime_ms: u64,
 }
 
 /// Runs after every earlier operation of its session is committed.
@@ -55,6 +66,8 @@ impl Burst {
 pub(crate) trait Authority: Send + Sync {
     fn get_holder_id(&self) -> u64;
     fn get_start_kind(&self) -> StartKind;
+    fn get_continuity(&self) -> Continuity;
+    fn get_cache(&self) -> Option<Cache>;
     /// Returns whether no other replica can have a session now.
     fn is_exclusive(&self) -> bool;
     fn record_activation(&self);
@@ -65,6 +78,7 @@ struct SharedState {
     status: Arc<Mutex<Status>>,
     authority: Box<dyn Authority>,
     has_ended: watch::Sender<bool>,
+    has_resigned: AtomicBool,
     wakeup: Notify,
 }
 
@@ -111,7 +125,14 @@ impl SessionQueue {
     ) -> (Self, Session) {
         status.lock().state = ReplicaState::Starting;
         let (has_ended, wakeup) = (watch::Sender::new(false), Notify::new());
-        let shared = Arc::new(SharedState { config, status, authority, has_ended, wakeup });
+        let shared = Arc::new(SharedState {
+            config,
+            status,
+            authority,
+            has_ended,
+            has_resigned: false.into(),
+            wakeup,
+        });
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BURSTS);
         let session = Session { sender, guard: Arc::new(SessionGuard(shared.clone())) };
         (Self { receiver, guard: SessionGuard(shared) }, session)
@@ -135,6 +156,11 @@ impl SessionQueue {
         }
     }
 
+    /// Returns whether [`Session::resign`] has ended the session.
+    pub fn has_resigned(&self) -> bool {
+        self.guard.0.has_resigned.load(Ordering::Relaxed)
+    }
+
     /// Refuses further bursts. The queued ones can still be taken.
     pub fn end_session(&self) {
         self.guard.0.end_session();
@@ -151,8 +177,29 @@ impl Session {
         self.get_shared().authority.get_holder_id()
     }
 
+    pub fn get_oldest_release(&self) -> Release {
+        let SharedState { config, status, .. } = self.get_shared();
+        let get_release =
+            |index| status.lock().peer_releases.get(&index).copied().unwrap_or(Release::UNKNOWN);
+        config
+            .group
+            .iter()
+            .flat_map(|group| group.list_peers())
+            .map(get_release)
+            .fold(Release::CURRENT, Ord::min)
+    }
+
     pub fn get_start_kind(&self) -> StartKind {
         self.get_shared().authority.get_start_kind()
+    }
+
+    pub fn get_continuity(&self) -> Continuity {
+        self.get_shared().authority.get_continuity()
+    }
+
+    /// Returns `None` for a single replica, whose next session is in another process.
+    pub fn get_cache(&self) -> Option<Cache> {
+        self.get_shared().authority.get_cache()
     }
 
     /// Reports that the caller has finished the checks of its [`StartKind`], and serves requests.
@@ -162,6 +209,12 @@ impl Session {
             status.state = ReplicaState::Active;
             self.get_shared().authority.record_activation();
         }
+    }
+
+    /// Ends the session, and passes the next one to another replica if one responds.
+    pub fn resign(&self) {
+        self.get_shared().has_resigned.store(true, Ordering::Relaxed);
+        self.get_shared().end_session();
     }
 
     pub fn has_ended(&self) -> bool {
@@ -194,7 +247,7 @@ impl Session {
         completion_sender: UnboundedSender<C>,
     ) -> Result<LogWriter<C>, StorageError> {
         let log = self.get_shared().config.find_log(name)?.name.into();
-        Ok(LogWriter { session: self.clone(), log, completion_sender })
+        Ok(LogWriter { session: self.clone(), log, completion_sender, shares_commits: false })
     }
 
     /// Replaces the file `name`. Once that is committed and this replica's file has `content`, `on_committed` runs on a
@@ -210,6 +263,13 @@ impl Session {
             operations: vec![Operation::WriteFile { file, content }],
             callbacks: vec![Callback::AfterApply(Box::new(|_| on_committed()))],
         })
+    }
+
+    /// Like [`Self::write_file`], but blocks the calling thread until the file is committed.
+    pub fn replace_file(&self, name: &str, content: Vec<u8>) -> Result<(), StorageError> {
+        let (sender, receiver) = mpsc::channel();
+        self.write_file(name, content, move || _ = sender.send(()))?;
+        receiver.recv().map_err(|_| StorageError::SessionEnded)
     }
 
     /// Commits all earlier writes. Success also proves that no later session had started before this call.
@@ -230,6 +290,11 @@ impl Session {
         self.read_streams(move |streams| streams.read_file(name)).await?
     }
 
+    /// Returns a reader that shows all earlier puts, and each later one from its completion. It is valid only during the session.
+    pub async fn open_table(&self) -> Result<Arc<dyn TableReader>, StorageError> {
+        self.read_streams(|streams| streams.table.share_reader()).await
+    }
+
     /// Waits until the directories of the logs show all earlier writes, for a caller that scans them itself.
     pub async fn wait_until_readable(&self) -> Result<(), StorageError> {
         self.read_streams(|_| ()).await
@@ -246,6 +311,11 @@ impl Session {
     }
 
     fn queue_burst(&self, burst: Burst) -> Result<(), StorageError> {
+        let is_awaited = !burst.callbacks.is_empty();
+        self.send_burst(burst, is_awaited)
+    }
+
+    fn send_burst(&self, burst: Burst, is_awaited: bool) -> Result<(), StorageError> {
         let shared = self.get_shared();
         let byte_count = burst.operations.iter().map(Operation::get_content_bytes).max().unwrap_or(0);
         if byte_count > MAX_WRITE_BYTES {
@@ -254,7 +324,7 @@ impl Session {
             return Err(StorageError::WriteTooLarge { byte_count });
         }
         // In a group, a burst that nobody waits for joins the next commit, which saves three syncs.
-        let is_urgent = shared.config.group.is_none() || !burst.callbacks.is_empty();
+        let is_urgent = shared.config.group.is_none() || is_awaited;
         if self.has_ended() || self.sender.send(burst).is_err() {
             return Err(StorageError::SessionEnded);
         }
@@ -270,9 +340,15 @@ pub struct LogWriter<C> {
     session: Session,
     log: Arc<str>,
     completion_sender: UnboundedSender<C>,
+    shares_commits: bool,
 }
 
 impl<C: Send + 'static> LogWriter<C> {
+    /// In a group, makes the writes that have a completion wait for the next commit too, as the others do.
+    pub fn with_shared_commits(self) -> Self {
+        Self { shares_commits: true, ..self }
+    }
+
     /// Queues `commands`. After an error the session has ended.
     pub fn send_commands(
         &self,
@@ -287,6 +363,11 @@ impl<C: Send + 'static> LogWriter<C> {
                     Operation::Append { log, entry, retention_key }
                 }
                 LogCommand::Prune { below_retention_key } => Operation::Prune { log, below_retention_key },
+                LogCommand::PutRows { rows, on_stored } => {
+                    let sender = self.completion_sender.clone();
+                    burst.callbacks.push(Callback::AfterApply(Box::new(move |_| _ = sender.send(on_stored))));
+                    Operation::PutRows(rows)
+                }
             });
         }
         if !completions.is_empty() {
@@ -296,6 +377,7 @@ impl<C: Send + 'static> LogWriter<C> {
                 move || completions.into_iter().for_each(|value| _ = sender.send(value));
             burst.callbacks.push(Callback::AfterCommit(Box::new(deliver_completions)));
         }
-        self.session.queue_burst(burst)
+        let is_awaited = !self.shares_commits && !burst.callbacks.is_empty();
+        self.session.send_burst(burst, is_awaited)
     }
 }

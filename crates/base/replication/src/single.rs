@@ -9,7 +9,7 @@ use std::{
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    RAFT_DIRECTORY, StartKind, StorageConfig, StorageError,
+    Cache, Continuity, RAFT_DIRECTORY, StartKind, StorageConfig, StorageError,
     session::{Authority, Burst, Callback, MAX_QUEUED_BURSTS, SessionQueue},
     storage::Context,
     streams::{Operation, Streams},
@@ -30,6 +30,14 @@ impl Authority for SoleAuthority {
 
     fn get_start_kind(&self) -> StartKind {
         StartKind::Restart
+    }
+
+    fn get_continuity(&self) -> Continuity {
+        Continuity { id: self.holder_id, prior_uptime_ms: 0 }
+    }
+
+    fn get_cache(&self) -> Option<Cache> {
+        None
     }
 
     fn is_exclusive(&self) -> bool {
@@ -99,7 +107,13 @@ impl SingleReplica {
     fn write_bursts(&mut self, bursts: Vec<Burst>) -> Result<(), StorageError> {
         let (mut awaited_logs, mut awaits_all_logs) = (BTreeSet::new(), false);
         for burst in &bursts {
-            burst.operations.iter().try_for_each(|operation| self.streams.apply_operation(operation))?;
+            for operation in &burst.operations {
+                if let Operation::PutRows(_) = operation {
+                    // The rows are durable at once, and must not precede the earlier entries.
+                    self.streams.sync_logs(|_| true)?;
+                }
+                self.streams.apply_operation(operation)?;
+            }
             match burst.operations.first().filter(|_| burst.has_commit_callback()) {
                 Some(Operation::Append { log, .. } | Operation::Prune { log, .. }) => {
                     _ = awaited_logs.insert(&**log)

@@ -1,13 +1,14 @@
 //! The handle of the storage thread.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     thread::{self, JoinHandle},
 };
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
+use vireo_runtime::{REPLICA_COUNT, ReplicaState, ReplicaStatus};
 
 use crate::{
     Obstacle, Session, StorageConfig, StorageError,
@@ -15,19 +16,6 @@ use crate::{
     session::{Authority, SessionQueue},
     single::SingleReplica,
 };
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ReplicaState {
-    /// It has not yet fetched all that its disk may have lost.
-    #[default]
-    Recovering,
-    /// It stores what another replica writes, and can take over.
-    Standby,
-    /// It has a session.
-    Starting,
-    /// It has a session, on which [`Session::mark_active`] was called.
-    Active,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -44,6 +32,8 @@ pub struct Status {
     pub marked_voters: BTreeSet<u8>,
     /// Known only on the leader: the replicas that respond and have caught up, including itself.
     pub current_replicas: BTreeSet<u8>,
+    /// By index, as of each peer's last message.
+    pub peer_releases: BTreeMap<u8, vireo_protocol::Release>,
 }
 
 /// What the storage thread shares with its [`Storage`].
@@ -73,6 +63,8 @@ impl Context {
 
 /// One replica. Dropping it is a clean stop.
 pub struct Storage {
+    /// `None` without Raft.
+    replica_index: Option<u8>,
     status: Arc<Mutex<Status>>,
     sessions: tokio::sync::Mutex<mpsc::UnboundedReceiver<Result<Session, StorageError>>>,
     is_stopping: watch::Sender<bool>,
@@ -83,6 +75,7 @@ impl Storage {
     /// Starts the storage thread. It refuses an invalid `config` or another replica's directory, and then changes no file.
     pub fn start(config: StorageConfig) -> Result<Self, StorageError> {
         config.check_values()?;
+        let replica_index = config.group.as_ref().map(|group| group.replica_index);
         let (config, status) = (Arc::new(config), Arc::<Mutex<Status>>::default());
         let run_replica: Box<dyn FnOnce(&Context) -> _ + Send> = match config.group.clone() {
             Some(group_config) => {
@@ -107,7 +100,7 @@ impl Storage {
                 _ = context.sessions.send(Err(error));
             }
         })?;
-        Ok(Self { status, sessions: sessions.into(), is_stopping, thread: Some(thread) })
+        Ok(Self { replica_index, status, sessions: sessions.into(), is_stopping, thread: Some(thread) })
     }
 
     /// Waits until this replica may write, which is at once if it is the only one. The previous session must have ended.
@@ -125,6 +118,34 @@ impl Storage {
 
     pub fn get_status(&self) -> Status {
         self.status.lock().clone()
+    }
+
+    /// Returns a function that describes this replica to an operator, from any thread.
+    pub fn create_status_reader(&self) -> impl Fn() -> ReplicaStatus + Send + Sync + use<> {
+        let (replica_index, status) = (self.replica_index, self.status.clone());
+        move || {
+            let Status { state, obstacle, leader_index, voters, current_replicas, .. } =
+                status.lock().clone();
+            match replica_index {
+                Some(replica_index) => ReplicaStatus {
+                    replica_index,
+                    replica_count: REPLICA_COUNT,
+                    state,
+                    obstacle: obstacle.as_ref().map(Obstacle::to_string),
+                    leader_index,
+                    voters,
+                    current_replicas,
+                },
+                None => ReplicaStatus {
+                    replica_count: 1,
+                    state,
+                    leader_index: Some(0),
+                    voters: [0].into(),
+                    current_replicas: [0].into(),
+                    ..ReplicaStatus::default()
+                },
+            }
+        }
     }
 
     /// Ends the session, commits its queued writes if a quorum responds, transfers the leadership, and syncs the logs.

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_runtime::{
-    Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, SegmentView, read_bytes, write_private_file,
+    Log, LogEntry, LogError, LogOptions, LogPosition, LogReader, Rows, SegmentView, read_bytes,
+    write_private_file,
 };
 
-use crate::{LogSpec, Retention, StorageConfig, StorageError};
+use crate::{LogSpec, Retention, StorageConfig, StorageError, table::Table};
 
 /// A start truncates each log, and applies the later operations again. Any other operation must therefore be idempotent.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -15,6 +16,7 @@ pub(crate) enum Operation {
     Append { log: Arc<str>, entry: Vec<u8>, retention_key: u64 },
     Prune { log: Arc<str>, below_retention_key: u64 },
     WriteFile { file: Arc<str>, content: Vec<u8> },
+    PutRows(Arc<Rows>),
 }
 
 impl Operation {
@@ -22,6 +24,7 @@ impl Operation {
         match self {
             Self::Append { entry: content, .. } | Self::WriteFile { content, .. } => content.len(),
             Self::Prune { .. } => 0,
+            Self::PutRows(rows) => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
         }
     }
 }
@@ -37,6 +40,7 @@ struct Stream {
 pub(crate) struct Streams {
     config: Arc<StorageConfig>,
     streams: Vec<Stream>,
+    pub table: Table,
 }
 
 impl Streams {
@@ -50,7 +54,7 @@ impl Streams {
             Ok(Stream { spec, log, below_retention_key: 0, has_unflushed_entries: false })
         };
         let streams = config.logs.iter().map(open_stream).collect::<Result<_, StorageError>>()?;
-        Ok(Self { config, streams })
+        Ok(Self { table: Table::open(&config.data_directory)?, config, streams })
     }
 
     fn find_stream(&mut self, name: &str) -> Result<&mut Stream, StorageError> {
@@ -72,6 +76,7 @@ impl Streams {
             Operation::WriteFile { file, content } => {
                 write_private_file(&self.config.find_file(file)?.path, content)?;
             }
+            Operation::PutRows(rows) => self.table.put_rows(rows)?,
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Configuration, Receipt, wire::encode};
 
-use crate::{FileError, FormatVersion, read_json, write_json};
+use crate::{FileError, FormatVersion, encode_json, read_json, write_json};
 
 /// The name of the file, beside a genesis file and in a node's data directory.
 pub const CHANGES_FILE: &str = "changes.json";
@@ -52,6 +52,15 @@ struct ChangesFile {
     changes: Vec<ChangeReceipt>,
 }
 
+impl ChangesFile {
+    fn new(configuration: &Configuration) -> Self {
+        Self {
+            version: FormatVersion,
+            changes: configuration.list_receipts_after(0).map(ChangeReceipt).collect(),
+        }
+    }
+}
+
 /// Reads a genesis file, and applies the [`CHANGES_FILE`] beside it.
 pub fn read_configuration(genesis_file: impl AsRef<Path>) -> Result<Arc<Configuration>, FileError> {
     let mut configuration = Arc::new(read_json(&genesis_file)?);
@@ -69,6 +78,10 @@ pub fn read_changes(path: &Path, configuration: &mut Arc<Configuration>) -> Resu
 }
 
 pub fn write_changes(path: &Path, configuration: &Configuration) -> Result<(), FileError> {
-    let changes = configuration.list_receipts_after(0).map(ChangeReceipt).collect();
-    write_json(path, &ChangesFile { version: FormatVersion, changes })
+    write_json(path, &ChangesFile::new(configuration))
+}
+
+/// Returns what [`write_changes`] writes.
+pub fn encode_changes(configuration: &Configuration) -> Vec<u8> {
+    encode_json(&ChangesFile::new(configuration))
 }

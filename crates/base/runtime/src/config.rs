@@ -1,6 +1,7 @@
 //! A node's configuration file.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     fs::File,
     net::SocketAddr,
@@ -22,6 +23,12 @@ use crate::files::{
 use crate::{FormatVersion, LogFormat};
 
 const MAX_WORKER_THREADS: usize = 1024;
+/// The replicas of a gateway that has more than one.
+pub const REPLICA_COUNT: u8 = 3;
+/// Within the data directory of each of three replicas.
+pub const RAFT_DIRECTORY: &str = "raft";
+/// Within that data directory too. The data of a superseded lineage stays there until an operator deletes it.
+pub const SUPERSEDED_PREFIX: &str = "superseded-";
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize,
@@ -88,11 +95,9 @@ pub struct NodeConfig {
     /// For a settlement node: it deletes its oldest proofs above this total, archived or not. That bounds its disk
     /// but leaves those heights unauditable, so set it only for benchmarks and tests. See `journal/history.md`.
     pub discard_proofs_above_bytes: Option<u64>,
-    /// For a settlement node with an empty disk. It votes after a time that does not grow with the receipts, and
-    /// fetches those afterwards. It is off by default, since until then the receipts have one copy fewer than the
-    /// node's vote suggests. Turn it on for a new node on a long history. See `journal/history.md`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub start_from_snapshot: bool,
+    /// For a settlement node with an empty disk. By default it imports a peer's snapshot, votes, and then fetches the
+    /// earlier receipts. With `false` it applies every block first. See `journal/snapshot-start.md`.
+    pub start_from_snapshot: Option<bool>,
     /// The directory of members and instruments, which a settlement node must not have.
     pub market_file: Option<PathBuf>,
     /// For a decision node: the keys that may read the terms of its trades. With any key, it keeps those for ever.
@@ -102,16 +107,32 @@ pub struct NodeConfig {
     pub key_share_file: Option<PathBuf>,
     /// For a gateway.
     pub members_file: Option<PathBuf>,
+    /// For one of a gateway's three replicas: its index in `replica_addresses`. Without it, the gateway has one replica.
+    pub replica_index: Option<u8>,
+    /// With `replica_index`: the `host:port` at which this replica reaches each one, by index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replica_addresses: Vec<String>,
+    /// With `replica_index`: where the other replicas reach this one.
+    pub replica_listen_address: Option<SocketAddr>,
     /// For a gateway: the disk space for the losing quotes of its clients' trades. By default none is deleted.
     pub auction_byte_budget: Option<u64>,
     /// For a gateway or an issuer: where it serves REST. An address other than loopback requires TLS.
     pub rest_listen_address: Option<SocketAddr>,
     /// For a gateway: where it accepts FIX sessions. An address other than loopback requires TLS.
     pub fix_listen_address: Option<SocketAddr>,
+    /// For a replica on a test network: a further REST address on loopback, which the active replica takes over.
+    pub shared_rest_address: Option<SocketAddr>,
+    /// The same for FIX.
+    pub shared_fix_address: Option<SocketAddr>,
     /// For a gateway: the certificate chain, in PEM. With it, REST and FIX accept only TLS.
     pub tls_certificate_file: Option<PathBuf>,
     /// For a gateway: the private key of `tls_certificate_file`, in PEM.
     pub tls_key_file: Option<PathBuf>,
+    /// For an issuer whose key has been replaced: its first key, from which its account and viewing key derive.
+    pub account_key_file: Option<PathBuf>,
+    /// For an issuer: it waits while another process holds its lease, instead of exiting, and listens only afterwards.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_standby: bool,
     /// For an issuer or a challenger: the only key from which it accepts operator commands.
     pub operator_key: Option<PublicKey>,
     /// Where the node serves `/metrics`, `/healthz` and `/readyz`, over HTTP without authentication.
@@ -147,15 +168,22 @@ impl NodeConfig {
             archiver_keys: Vec::new(),
             auditor_keys: Vec::new(),
             discard_proofs_above_bytes: None,
-            start_from_snapshot: false,
+            start_from_snapshot: None,
             market_file: None,
             drop_copy_keys: Vec::new(),
             key_share_file: None,
             members_file: None,
+            replica_index: None,
+            replica_addresses: Vec::new(),
+            replica_listen_address: None,
             rest_listen_address: None,
             fix_listen_address: None,
+            shared_rest_address: None,
+            shared_fix_address: None,
             tls_certificate_file: None,
             tls_key_file: None,
+            account_key_file: None,
+            is_standby: false,
             operator_key: None,
             auction_byte_budget: None,
             metrics_listen_address: None,
@@ -178,6 +206,7 @@ impl NodeConfig {
         let optional_paths = [
             &mut config.market_file,
             &mut config.key_share_file,
+            &mut config.account_key_file,
             &mut config.members_file,
             &mut config.tls_certificate_file,
             &mut config.tls_key_file,
@@ -201,6 +230,7 @@ impl NodeConfig {
         for (key, path) in [
             ("market_file", &self.market_file),
             ("key_share_file", &self.key_share_file),
+            ("account_key_file", &self.account_key_file),
             ("members_file", &self.members_file),
             ("tls_certificate_file", &self.tls_certificate_file),
             ("tls_key_file", &self.tls_key_file),
@@ -222,6 +252,12 @@ impl NodeConfig {
         if role != Role::Decision && !self.drop_copy_keys.is_empty() {
             return Err(format!("role {role} must not have drop_copy_keys"));
         }
+        if role != Role::Issuer && self.is_standby {
+            return Err(format!("role {role} must not have is_standby"));
+        }
+        if role != Role::Issuer && self.account_key_file.is_some() {
+            return Err(format!("role {role} must not have account_key_file"));
+        }
         if role == Role::Settlement && self.market_file.is_some() {
             return Err("role settlement must not have a market_file".into());
         }
@@ -239,13 +275,62 @@ impl NodeConfig {
                 return Err(format!("role {role} {rule} {field}"));
             }
         }
+        self.check_replica_fields()?;
         self.check_front_ends()
+    }
+
+    fn check_replica_fields(&self) -> Result<(), String> {
+        let addresses = &self.replica_addresses;
+        let index = match (self.replica_index, self.replica_listen_address, addresses.is_empty()) {
+            (None, None, true) => return Ok(()),
+            (Some(index), Some(_), false) => index,
+            _ => {
+                return Err(
+                    "replica_index, replica_addresses and replica_listen_address must be set together".into(),
+                );
+            }
+        };
+        let has_port = |address: &str| {
+            address
+                .rsplit_once(':')
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        };
+        if self.role != Role::Gateway {
+            Err(format!("role {} must not have a replica_index", self.role))
+        } else if index >= REPLICA_COUNT {
+            Err(format!("replica_index is {index}, expected less than {REPLICA_COUNT}"))
+        } else if addresses.len() != usize::from(REPLICA_COUNT)
+            || BTreeSet::from_iter(addresses).len() < addresses.len()
+        {
+            Err(format!("replica_addresses is {addresses:?}, expected {REPLICA_COUNT} different addresses"))
+        } else if let Some(address) = addresses.iter().find(|address| !has_port(address)) {
+            Err(format!("replica_addresses lists {address:?}, expected host:port"))
+        } else if self.replica_listen_address == Some(self.listen_address) {
+            Err(format!("replica_listen_address must differ from listen_address {}", self.listen_address))
+        } else {
+            Ok(())
+        }
     }
 
     fn check_front_ends(&self) -> Result<(), String> {
         let has_tls = self.tls_certificate_file.is_some();
         if has_tls != self.tls_key_file.is_some() {
             return Err("tls_certificate_file and tls_key_file must be set together".into());
+        }
+        for (name, shared, own) in [
+            ("rest", self.shared_rest_address, self.rest_listen_address),
+            ("fix", self.shared_fix_address, self.fix_listen_address),
+        ] {
+            let Some(shared) = shared else { continue };
+            if self.replica_index.is_none()
+                || !shared.ip().is_loopback()
+                || own.is_none_or(|own| own == shared)
+            {
+                return Err(format!(
+                    "shared_{name}_address {shared} must be a loopback address, and requires replica_index and another \
+                     {name}_listen_address"
+                ));
+            }
         }
         for (field, address, roles) in [
             ("rest_listen_address", self.rest_listen_address, &[Role::Gateway, Role::Issuer][..]),

@@ -83,6 +83,11 @@ pub fn write_json<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Result<(),
     write_text(path.as_ref(), serde_json::to_string_pretty(value), PUBLIC_FILE_MODE)
 }
 
+/// Returns what [`write_json`] writes. Panics if `value` has a map whose keys are not text.
+pub fn encode_json<T: Serialize>(value: &T) -> Vec<u8> {
+    (serde_json::to_string_pretty(value).expect("the value has a JSON form") + "\n").into_bytes()
+}
+
 /// Writes a file of mode 0600.
 pub fn write_secret_json<T: Serialize>(path: impl AsRef<Path>, value: &T) -> Result<(), FileError> {
     write_text(path.as_ref(), serde_json::to_string_pretty(value), SECRET_FILE_MODE)

@@ -40,6 +40,7 @@ fn apply_commands<C>(
                     completions.extend(on_synced);
                 }
                 LogCommand::Prune { below_retention_key } => log.prune(below_retention_key)?,
+                LogCommand::PutRows { .. } => unreachable!("this driver gives its core no table"),
             }
         }
         if completions.is_empty() { log.flush() } else { log.sync() }?;

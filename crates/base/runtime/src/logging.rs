@@ -14,7 +14,7 @@ use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
 
 use crate::NodeConfig;
 
-const DEFAULT_LOG_FILTER: &str = "info,commonware_consensus=error,lsm_tree=error";
+const DEFAULT_LOG_FILTER: &str = "info,commonware_consensus=error,lsm_tree=error,openraft=error";
 /// A `log_file` of this size replaces the file with the suffix `.1`, so the two hold about twice as much.
 pub const MAX_LOG_FILE_BYTES: u64 = 8 << 20;
 

@@ -10,6 +10,8 @@ use vireo_protocol::{
     wire::{Envelope, Outbox},
 };
 
+use crate::CpuPressure;
+
 /// Every `now_ms` is on a monotonic clock that starts at zero when the process does.
 pub trait Core {
     /// The result of a job or of a log operation.
@@ -54,6 +56,9 @@ pub trait Core {
     /// Tells the core, before its inputs and its [`Core::advance`], whether the driver drops the messages that need
     /// [`LeaseRequirement::Reservation`].
     fn set_fenced(&mut self, _is_fenced: bool) {}
+
+    /// Tells the core, before its [`Core::advance`], how short of CPU time its machine is. It starts at [`CpuPressure::NONE`].
+    fn set_cpu_pressure(&mut self, _pressure: CpuPressure) {}
 
     /// Copies the core's counts for a scrape. It must not scan anything that grows with the load.
     fn report_metrics(&self, _now_ms: u64, _report: &mut Report) {}
@@ -102,6 +107,9 @@ pub enum LogCommand<C> {
     /// Permits the deletion of every entry whose `retention_key` is below the given one. Every earlier entry is
     /// synced first.
     Prune { below_retention_key: u64 },
+    /// Adds or replaces `rows` atomically, after every earlier entry is synced. When `on_stored` is delivered, they are durable
+    /// and the core's [`crate::TableReader`] returns them. Only a core that has one may use this.
+    PutRows { rows: std::sync::Arc<crate::Rows>, on_stored: C },
 }
 
 /// What a core asks its driver to do.

@@ -24,7 +24,7 @@ use self::table::ValueTable;
 use crate::{FileError, create_private_directory, read_bytes, write_private_file};
 
 /// For each owner.
-pub const REGISTER_COUNT: u16 = 1_041;
+pub const REGISTER_COUNT: u16 = 1_042;
 const FILE_VERSION: u32 = 1;
 /// The least that a value counts against a budget.
 const MIN_FILE_BYTES: usize = 4 << 10;
@@ -37,7 +37,7 @@ const MIN_COMMIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the size limit of a value. A request of that size is within the quota of an unknown key.
 pub const fn get_max_register_bytes(index: u16) -> usize {
-    if index == 0 { 512 << 10 } else { 32 << 10 }
+    if index == 0 || index == REGISTER_COUNT - 1 { 512 << 10 } else { 32 << 10 }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,10 @@
 //! The readiness probe that every node answers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::wire::{Channel, Message};
+use vireo_protocol::{
+    Release,
+    wire::{Channel, Message},
+};
 
 /// Encodes as an empty payload, so a [`Status`] never decodes as a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,6 +20,14 @@ pub struct Status {
     /// The highest certified height that the node holds. Outside the settlement committee it trails by seconds.
     pub height: Option<u64>,
     pub abstention: Option<Abstention>,
+    /// A gateway reports the oldest of its replicas'.
+    pub release: Release,
+}
+
+impl Status {
+    pub fn new(is_ready: bool, height: Option<u64>) -> Self {
+        Self { is_ready, height, abstention: None, release: Release::CURRENT }
+    }
 }
 
 /// Why a settlement node that runs does not vote.

@@ -7,20 +7,22 @@ use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
     path::Path,
+    sync::mpsc,
     time::Duration,
 };
 
 use anyhow::{Result, bail};
 use common::{SquareStore, Store, Stored};
 use tokio::{sync::mpsc::Receiver, time::timeout};
-use vireo_crypto::{PublicKey, Secret, SigningKey};
+use vireo_crypto::{Digest, PublicKey, Secret, SigningKey};
 use vireo_protocol::{
     GENESIS_VERSION, GenesisSpec, Operators, Parameters, Venue,
-    wire::{Channel, Envelope, Message},
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    wire::{Channel, Envelope, Message, encode},
 };
 use vireo_runtime::{
-    Addresses, Core, Effects, Input, NodeConfig, Status, StatusRequest, read_secret_json, run_node,
-    run_node_with_services, write_json, write_key_file, write_secret_json,
+    Addresses, Core, Effects, Input, LeaseTable, NodeConfig, Status, StatusRequest, read_secret_json,
+    run_node, run_node_with_services, write_json, write_key_file, write_secret_json,
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
@@ -41,6 +43,14 @@ fn list_keys<const N: usize>(first_byte: u8) -> [PublicKey; N] {
 }
 
 fn create_node(directory: &Path) -> NodeConfig {
+    create_node_with_committee(directory, list_keys(0), &Addresses::default())
+}
+
+fn create_node_with_committee(
+    directory: &Path,
+    settlement_nodes: [PublicKey; SETTLEMENT_NODE_COUNT],
+    addresses: &Addresses,
+) -> NodeConfig {
     let key = PublicKey([99; 32]);
     let venue = Venue {
         decision_nodes: list_keys(20),
@@ -52,14 +62,14 @@ fn create_node(directory: &Path) -> NodeConfig {
         version: GENESIS_VERSION,
         parameters: Parameters::default(),
         operators: Operators { keys: vec![key], threshold: 1 },
-        settlement_nodes: list_keys(0),
+        settlement_nodes,
         venues: vec![venue],
         issuers: vec![key],
         bond_issuer: key,
         opening_bonds: Vec::new(),
     };
     write_json(directory.join("genesis.json"), &configuration).unwrap();
-    write_json(directory.join("addresses.json"), &Addresses::default()).unwrap();
+    write_json(directory.join("addresses.json"), addresses).unwrap();
     write_key_file(directory.join("node.key"), &Secret::from_bytes([1; 32])).unwrap();
     fs::write(directory.join("config.toml"), CONFIG).unwrap();
     NodeConfig::load(directory.join("config.toml")).unwrap()
@@ -113,6 +123,59 @@ fn serve_a_remote_peer_and_recover_its_entries_for_a_local_one() {
         assert_eq!(local_peer.receive().await[0].decode(), Ok(Stored { square: 16, entry_count: 11 }));
     });
     assert_eq!(outcome, "client finished");
+}
+
+/// Serves leases, and reports the `holder_id` of each grant. If `has_rival`, another process precedes the first request.
+async fn serve_leases(
+    (endpoint, mut events): (Endpoint, Receiver<TransportEvent>),
+    mut has_rival: bool,
+    grant_sender: mpsc::Sender<u64>,
+) {
+    let mut table = LeaseTable::default();
+    while let Some(event) = events.recv().await {
+        let mut holder_id = None;
+        if let TransportEvent::Message(request) = &event
+            && let Ok((token, id, _, _, _, false)) =
+                borsh::from_slice::<(Digest, u64, bool, bool, u64, bool)>(&request.payload)
+        {
+            holder_id = Some(id);
+            if std::mem::take(&mut has_rival) {
+                let payload = encode(&(token, 0u64, false, true, 0u64, false)).into();
+                let rival = Envelope { peer: PublicKey([7; 32]), channel: Channel::Lease, payload };
+                table.handle_event(&TransportEvent::Message(rival));
+            }
+        }
+        if let Some(response) = table.handle_event(&event) {
+            let (is_granted, _) = borsh::from_slice::<(bool, u64)>(&response.payload).unwrap();
+            holder_id.filter(|_| is_granted).map(|id| grant_sender.send(id));
+            endpoint.send(response);
+        }
+    }
+}
+
+#[test]
+fn start_a_standby_only_with_a_quorum_after_a_rival_has_split_the_lease() {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (mut addresses, (grant_sender, grants)) = (Addresses::default(), mpsc::channel());
+    let nodes = std::array::from_fn(|index| {
+        let listen_address = Some("127.0.0.1:0".parse().unwrap());
+        let config = EndpointConfig::new(SigningKey::generate(&mut rand::rng()));
+        let node = runtime.block_on(Endpoint::start(EndpointConfig { listen_address, ..config })).unwrap();
+        let key = node.0.get_public_key();
+        addresses.rpc.insert(key, node.0.get_listen_address().unwrap().to_string());
+        runtime.spawn(serve_leases(node, index % 2 == 0, grant_sender.clone()));
+        key
+    });
+    let config = create_node_with_committee(directory.path(), nodes, &addresses);
+
+    let result =
+        run_node::<SquareStore>(&NodeConfig { is_standby: true, ..config }, [], |_| bail!("started"));
+
+    assert_eq!(result.unwrap_err().to_string(), "started");
+    let holder_ids: Vec<_> = grants.try_iter().collect();
+    let grant_count = holder_ids.iter().filter(|id| Some(*id) == holder_ids.last()).count();
+    assert!(grant_count >= SETTLEMENT_QUORUM, "{holder_ids:?}");
+    assert_ne!(holder_ids.first(), holder_ids.last(), "the first attempt has only half of the grants");
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use vireo_runtime::{Log, LogError, LogOptions, LogPosition};
+use vireo_runtime::{Log, LogError, LogOptions, LogPosition, get_segment_path};
 
 fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
@@ -51,6 +52,22 @@ fn flip_byte(content: &[u8], offset: usize) -> Vec<u8> {
 const SMALL_SEGMENTS: LogOptions = LogOptions { segment_bytes: 100, first_recovered_position: None };
 
 #[test]
+fn pad_a_segment_only_for_small_syncs() {
+    for (entries_per_sync, expected_is_padded) in [(1, true), (16, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, _) = open_log(directory.path(), LogOptions::default()).unwrap();
+        for _ in 0..entries_per_sync {
+            log.append(&[1; 1_000], 0).unwrap();
+            log.flush().unwrap();
+        }
+        log.sync().unwrap();
+
+        let file_length = fs::metadata(&list_segments(directory.path())[0]).unwrap().len();
+        assert_eq!(file_length > log.get_end_position().offset.into(), expected_is_padded);
+    }
+}
+
+#[test]
 fn read_recover_and_prune_across_segments() {
     let directory = tempfile::tempdir().unwrap();
     let (mut log, _) = open_log(directory.path(), SMALL_SEGMENTS).unwrap();
@@ -71,6 +88,60 @@ fn read_recover_and_prune_across_segments() {
     assert_eq!(entries, [[3; 90], [4; 90]]);
     log.prune(u64::MAX).unwrap();
     assert_eq!(log.get_reader().read(positions[1]).unwrap(), Some(vec![1; 90]));
+}
+
+/// Returns a log that recycles, with ten entries of one size in each of `segment_count` segments. An entry's bytes and
+/// its retention key are the index of its segment.
+fn fill_recycling_log(directory: &Path, segment_count: u8) -> Log {
+    let options = LogOptions { segment_bytes: 1_000, ..LogOptions::default() };
+    let mut log = open_log(directory, options).unwrap().0.recycle_segments().unwrap();
+    for index in (0..segment_count).flat_map(|index| [index; 10]) {
+        assert_eq!(log.append(&[index; 72], index.into()).unwrap().segment_index, u32::from(index));
+        log.sync().unwrap();
+    }
+    log
+}
+
+#[test]
+fn recover_no_old_record_from_a_recycled_segment() {
+    for new_count in 0..3 {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = fill_recycling_log(directory.path(), 2);
+        let get_inode = |index| fs::metadata(get_segment_path(directory.path(), index)).unwrap().ino();
+        // The open file keeps a deleted inode from being allocated again.
+        let pruned_file = fs::File::open(get_segment_path(directory.path(), 0)).unwrap();
+        log.prune(1).unwrap();
+        (0..new_count).for_each(|_| _ = log.append(&[2; 72], 2).unwrap());
+        log.sync().unwrap();
+        log.append(&[3; 72], 3).unwrap();
+        assert_eq!(get_inode(2), pruned_file.metadata().unwrap().ino());
+        drop(log);
+
+        let expected = [vec![[1; 72]; 10], vec![[2; 72]; new_count]].concat();
+        assert_eq!(recover_entries(directory.path()).unwrap(), expected);
+    }
+}
+
+#[test]
+fn keep_the_bytes_of_a_viewed_segment_in_a_log_that_recycles() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut log = fill_recycling_log(directory.path(), 2);
+    let view = log.view_segments().unwrap().remove(0);
+    let expected = view.read_bytes(0, usize::MAX).unwrap();
+    log.prune(1).unwrap();
+    log.append(&[2; 72], 2).unwrap();
+    log.sync().unwrap();
+    assert_eq!(view.read_bytes(0, usize::MAX).unwrap(), expected);
+}
+
+#[test]
+fn keep_four_spare_files_until_the_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let count_files = || directory.path().read_dir().unwrap().count();
+    fill_recycling_log(directory.path(), 10).prune(9).unwrap();
+    assert_eq!(count_files(), 5);
+    fill_recycling_log(directory.path(), 0);
+    assert_eq!(count_files(), 1);
 }
 
 #[test]

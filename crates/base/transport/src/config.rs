@@ -9,8 +9,13 @@ use std::{
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::limits::{MAX_MESSAGE_BYTES, MAX_SUBMISSION_BYTES};
 
-/// Maps a peer's key to its `host:port`. A host name is resolved at each dial.
+/// Maps a peer's key to its `host:port`, or to a comma-separated list of them. A host name is resolved at each dial.
 pub type AddressBook = BTreeMap<PublicKey, String>;
+
+/// Returns each `host:port` of an entry of an [`AddressBook`].
+pub fn split_addresses(addresses: &str) -> impl Iterator<Item = &str> {
+    addresses.split(',').map(str::trim)
+}
 
 /// Returns the [`EndpointConfig::anonymous_key`] of a node. Without `node_secret`, nobody can link it to the node's key.
 pub fn derive_anonymous_key(node_secret: &Secret) -> SigningKey {
@@ -74,6 +79,8 @@ pub struct EndpointConfig {
     pub max_queue_age: Duration,
     /// Covers the TCP and the TLS handshake.
     pub handshake_timeout: Duration,
+    /// A message to a peer that has answered none for this long makes the endpoint dial the peer's other addresses.
+    pub silence_timeout: Duration,
 }
 
 impl EndpointConfig {
@@ -91,6 +98,7 @@ impl EndpointConfig {
             max_untrusted_bytes_per_second: 32 << 20,
             max_queue_age: Duration::from_secs(3),
             handshake_timeout: Duration::from_secs(5),
+            silence_timeout: Duration::from_secs(1),
         }
     }
 }

@@ -21,12 +21,15 @@ use vireo_protocol::{
 
 use crate::{
     AddressBook, EndpointConfig, LocalPeer, PeerQuota,
+    dialer::dial_peer,
     frame::Frame,
+    handshake::InstanceId,
     inbound::InboundBudget,
     local::create_loopback,
     peer::{ConnectionId, Direction, Peer, PeerLimits, Registration},
     rate_limit::RateLimiter,
-    socket::{accept_connections, bind_listener, dial_peer},
+    socket::{accept_connections, bind_listener},
+    split_addresses,
     tls::TlsIdentity,
 };
 
@@ -118,11 +121,17 @@ impl Endpoint {
             }
             _ => (&self.shared, channel),
         };
-        if let Some(peer) = shared.find_recipient(key)
-            && peer.push_frame(Frame { channel, payload })
-        {
-            shared.start_dialer(peer);
-        }
+        shared.send_frame(key, Frame { channel, payload });
+    }
+
+    /// Connects to `key` ahead of the first message, by sending a status request.
+    pub fn dial_peer(&self, key: PublicKey) {
+        self.shared.send_frame(key, Frame::STATUS_REQUEST);
+    }
+
+    /// Like [`Self::dial_peer`], under [`EndpointConfig::anonymous_key`].
+    pub fn dial_anonymously(&self, key: PublicKey) {
+        self.anonymous.iter().for_each(|anonymous| anonymous.send_frame(key, Frame::STATUS_REQUEST));
     }
 
     /// Sends and clears the content of `outbox`.
@@ -205,6 +214,7 @@ impl PeerTable {
 
 pub(crate) struct Shared {
     pub(crate) own_key: PublicKey,
+    pub(crate) instance_id: InstanceId,
     pub(crate) config: EndpointConfig,
     /// Starts as the addresses of `config`. No other lock is taken while it is held.
     addresses: RwLock<AddressBook>,
@@ -227,6 +237,7 @@ impl Shared {
     ) -> Result<Self, TransportError> {
         Ok(Self {
             own_key: config.signing_key.get_public_key(),
+            instance_id: rand::random(),
             identity: TlsIdentity::new(&config.signing_key)?,
             untrusted_rate_limiter: RateLimiter::new(config.max_untrusted_bytes_per_second),
             addresses: RwLock::new(std::mem::take(&mut config.addresses)),
@@ -257,6 +268,16 @@ impl Shared {
         self.addresses.read().contains_key(key)
     }
 
+    pub(crate) fn list_addresses(&self, key: &PublicKey) -> Vec<String> {
+        self.addresses
+            .read()
+            .get(key)
+            .into_iter()
+            .flat_map(|entry| split_addresses(entry))
+            .map(Into::into)
+            .collect()
+    }
+
     fn create_peer(&self, key: PublicKey, is_trusted: bool) -> Arc<Peer> {
         let quota = if is_trusted { self.config.trusted_quota } else { self.config.untrusted_quota };
         let create_budget = || Arc::new(InboundBudget::new(&quota));
@@ -265,7 +286,7 @@ impl Shared {
         } else {
             create_budget()
         };
-        Arc::new(Peer::new(key, PeerLimits { quota, inbound_budget, is_trusted }, self.config.max_queue_age))
+        Arc::new(Peer::new(key, PeerLimits { quota, inbound_budget, is_trusted }, &self.config))
     }
 
     fn find_recipient(&self, key: PublicKey) -> Option<Arc<Peer>> {
@@ -277,14 +298,26 @@ impl Shared {
         Some(peers.by_key.entry(key).or_insert(self.create_peer(key, true)).clone())
     }
 
-    fn start_dialer(self: &Arc<Self>, peer: Arc<Peer>) {
-        let address = self.addresses.read().get(&peer.key).cloned();
-        if let Some(address) = address {
-            self.spawn_task(dial_peer(self.clone(), peer, address));
+    fn send_frame(self: &Arc<Self>, key: PublicKey, frame: Frame) {
+        if let Some(peer) = self.find_recipient(key)
+            && peer.push_frame(frame)
+        {
+            self.start_dialer(peer);
         }
     }
 
-    pub(crate) fn add_connection(&self, key: PublicKey, direction: Direction) -> (Arc<Peer>, Registration) {
+    fn start_dialer(self: &Arc<Self>, peer: Arc<Peer>) {
+        if self.has_address(&peer.key) {
+            self.spawn_task(dial_peer(self.clone(), peer));
+        }
+    }
+
+    pub(crate) fn add_connection(
+        &self,
+        key: PublicKey,
+        direction: Direction,
+        instance_id: InstanceId,
+    ) -> (Arc<Peer>, Registration) {
         let mut peers = self.peers.lock();
         let is_trusted = direction == Direction::Local || self.is_trusted(&key);
         if is_trusted {
@@ -296,7 +329,7 @@ impl Shared {
             peers.untrusted_keys.insert(key);
         }
         let peer = peers.by_key.entry(key).or_insert_with(|| self.create_peer(key, is_trusted)).clone();
-        let registration = peer.add_connection(direction, self.config.handshake_timeout);
+        let registration = peer.add_connection(direction, instance_id, self.config.handshake_timeout);
         (peer, registration)
     }
 

@@ -21,20 +21,23 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    pub(crate) const STATUS_REQUEST: Self = Self { channel: Channel::Status, payload: Bytes::new() };
+
     fn encode_header(&self) -> [u8; HEADER_BYTES] {
         let [a, b, c, d] = (self.payload.len() as u32).to_le_bytes();
         [a, b, c, d, self.channel as u8]
     }
 }
 
-/// Reads a header, and returns the channel and the length of the payload that follows.
+/// Reads a header, and returns the channel and the length of the payload that follows. The channel is `None` if this
+/// release does not know it.
 pub(crate) async fn read_header(
     reader: &mut (impl AsyncRead + Unpin),
     get_max_payload_bytes: impl FnOnce() -> usize,
-) -> io::Result<(Channel, usize)> {
+) -> io::Result<(Option<Channel>, usize)> {
     let mut header = [0; HEADER_BYTES];
     reader.read_exact(&mut header).await?;
-    let (payload_bytes, channel): (u32, Channel) = borsh::from_slice(&header)?;
+    let (payload_bytes, channel): (u32, u8) = borsh::from_slice(&header)?;
     // A quota can change while the connection is idle.
     let max_payload_bytes = get_max_payload_bytes();
     if payload_bytes as usize > max_payload_bytes {
@@ -42,7 +45,7 @@ pub(crate) async fn read_header(
             format!("payload of {payload_bytes} bytes exceeds max_payload_bytes {max_payload_bytes}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    Ok((channel, payload_bytes as usize))
+    Ok((borsh::from_slice(&[channel]).ok(), payload_bytes as usize))
 }
 
 pub(crate) async fn read_payload(
@@ -85,6 +88,6 @@ mod tests {
             (Frame { channel: Channel::ToVenue, payload: vec![7, 8].into() }, Vec::new());
         write_frames(&mut bytes, &[frame]).await.unwrap();
         assert_eq!(bytes, [2, 0, 0, 0, 4, 7, 8]);
-        assert_eq!(read_header(&mut &bytes[..], || 2).await.unwrap(), (Channel::ToVenue, 2));
+        assert_eq!(read_header(&mut &bytes[..], || 2).await.unwrap(), (Some(Channel::ToVenue), 2));
     }
 }

@@ -4,21 +4,28 @@
 //! something to send, and replies over whichever connection exists, so a peer needs no listener. An idle
 //! connection carries no heartbeat.
 //!
+//! A peer can have several addresses, of which one listens at a time: a gateway's replicas, or an issuer and its standby.
+//!
 //! A message can be lost, and can be reordered across a reconnection. It is never duplicated or altered.
 
+mod buffered_socket;
 mod config;
 mod connection;
+mod dialer;
 mod endpoint;
 mod frame;
+mod handshake;
 mod inbound;
+mod interceptor;
 mod local;
 mod peer;
 mod rate_limit;
 mod socket;
 mod tls;
 
-pub use config::{AddressBook, EndpointConfig, PeerQuota, derive_anonymous_key};
+pub use config::{AddressBook, EndpointConfig, PeerQuota, derive_anonymous_key, split_addresses};
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
+pub use interceptor::{DialInterceptor, DialedSocket, install_dial_interceptor};
 pub use local::LocalPeer;
-pub use socket::{accept_socket, bind_listener};
+pub use socket::{accept_socket, bind_listener, bind_shared_listener};
 pub use tls::TlsIdentity;

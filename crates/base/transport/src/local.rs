@@ -21,7 +21,7 @@ pub struct LocalPeer {
 
 impl LocalPeer {
     pub(crate) async fn connect(shared: Arc<Shared>, key: PublicKey) -> Self {
-        let (peer, registration) = shared.add_connection(key, Direction::Local);
+        let (peer, registration) = shared.add_connection(key, Direction::Local, shared.instance_id);
         let local_peer = Self { shared, peer, id: registration.id };
         local_peer.shared.report_connection(&local_peer.peer, &registration).await;
         local_peer
@@ -49,7 +49,7 @@ impl Drop for LocalPeer {
 
 /// Returns a task that delivers the messages that the endpoint sends to its own key.
 pub(crate) fn create_loopback(shared: Arc<Shared>) -> impl Future<Output = ()> {
-    let (peer, registration) = shared.add_connection(shared.own_key, Direction::Local);
+    let (peer, registration) = shared.add_connection(shared.own_key, Direction::Local, shared.instance_id);
     let loopback = LocalPeer { shared, peer, id: registration.id };
     async move {
         loop {

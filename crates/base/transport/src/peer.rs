@@ -15,12 +15,13 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{sync::Notify, task::AbortHandle, time::Instant};
 use vireo_crypto::PublicKey;
 
 use crate::{
-    PeerQuota,
+    EndpointConfig, PeerQuota,
     frame::{Frame, get_charged_bytes},
+    handshake::InstanceId,
     inbound::InboundBudget,
 };
 
@@ -42,18 +43,25 @@ pub(crate) type ConnectionId = u64;
 struct Connection {
     id: ConnectionId,
     direction: Direction,
+    instance_id: InstanceId,
     established_at: Instant,
     /// Wakes the task that waits for frames to write.
     waker: Option<Waker>,
-    /// Dropping it closes the connection.
-    _close_sender: oneshot::Sender<()>,
+    tasks: Option<ConnectionTasks>,
+}
+
+/// The tasks that read and write a connection. Dropping this aborts them, which closes it.
+pub(crate) struct ConnectionTasks(pub(crate) [AbortHandle; 2]);
+
+impl Drop for ConnectionTasks {
+    fn drop(&mut self) {
+        self.0.iter().for_each(AbortHandle::abort);
+    }
 }
 
 /// Identifies a connection to the task that serves it.
 pub(crate) struct Registration {
     pub(crate) id: ConnectionId,
-    /// Completes when the connection is replaced or evicted.
-    pub(crate) closed: oneshot::Receiver<()>,
     pub(crate) is_first: bool,
     pub(crate) has_replaced: bool,
 }
@@ -69,6 +77,9 @@ struct PeerState {
     connections: Vec<Connection>,
     next_connection_id: ConnectionId,
     has_dialer: bool,
+    /// When the first message after the last received frame was queued, or the silence was last signalled, and the
+    /// number of received frames then.
+    silent_since: Option<(Instant, u64)>,
 }
 
 impl PeerState {
@@ -107,16 +118,22 @@ pub(crate) struct Peer {
     /// Maintained for untrusted peers only.
     pub(crate) last_received_at: Mutex<Instant>,
     max_queue_age: Duration,
+    silence_timeout: Duration,
+    received_frame_count: AtomicU64,
+    silence: Notify,
     state: Mutex<PeerState>,
 }
 
 impl Peer {
-    pub(crate) fn new(key: PublicKey, limits: PeerLimits, max_queue_age: Duration) -> Self {
+    pub(crate) fn new(key: PublicKey, limits: PeerLimits, config: &EndpointConfig) -> Self {
         Self {
             key,
             limits: Mutex::new(limits),
             last_received_at: Mutex::new(Instant::now()),
-            max_queue_age,
+            max_queue_age: config.max_queue_age,
+            silence_timeout: config.silence_timeout,
+            received_frame_count: AtomicU64::new(0),
+            silence: Notify::new(),
             state: Mutex::default(),
         }
     }
@@ -125,6 +142,15 @@ impl Peer {
     pub(crate) fn push_frame(&self, frame: Frame) -> bool {
         let now = Instant::now();
         let mut state = self.state.lock();
+        let frame_count = self.count_received_frames();
+        let silence =
+            state.silent_since.filter(|(_, count)| *count == frame_count).map(|(since, _)| now - since);
+        if silence.is_none_or(|silence| silence >= self.silence_timeout) {
+            state.silent_since = Some((now, frame_count));
+            if silence.is_some() {
+                self.silence.notify_waiters();
+            }
+        }
         state.drop_expired_frames(now, self.max_queue_age);
         if state.queued_bytes >= self.limits.lock().quota.max_outbound_bytes {
             tracing::debug!(peer = %self.key, state.queued_bytes, "outbound queue is full, dropping a message");
@@ -135,6 +161,19 @@ impl Peer {
         state.queue.push_back((now, frame));
         state.wake_writer();
         state.connections.is_empty() && !std::mem::replace(&mut state.has_dialer, true)
+    }
+
+    pub(crate) fn record_received_frame(&self) {
+        self.received_frame_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn count_received_frames(&self) -> u64 {
+        self.received_frame_count.load(Ordering::Relaxed)
+    }
+
+    /// Waits until a message is queued while an earlier one has had no answer for `silence_timeout`.
+    pub(crate) async fn wait_for_silence(&self) {
+        self.silence.notified().await;
     }
 
     /// Waits until connection `id` is the one to write and there are frames, and takes the next of them.
@@ -164,27 +203,49 @@ impl Peer {
         .await
     }
 
-    /// Adds a connection. An inbound one closes the earlier inbound one, and also an outbound one that is older
-    /// than `simultaneous_window`: a peer dials only when it has no connection, so it has lost those.
-    pub(crate) fn add_connection(&self, direction: Direction, simultaneous_window: Duration) -> Registration {
+    /// Adds a connection, and closes those to another instance of the peer. An inbound one also closes the earlier
+    /// inbound one, and an outbound one that is older than `simultaneous_window`: a peer dials only when it has no
+    /// connection, so it has lost those.
+    pub(crate) fn add_connection(
+        &self,
+        direction: Direction,
+        instance_id: InstanceId,
+        simultaneous_window: Duration,
+    ) -> Registration {
         let now = Instant::now();
         let mut state = self.state.lock();
         let previous_count = state.connections.len();
         state.connections.retain(|connection| match (connection.direction, direction) {
+            (Direction::Local, Direction::Inbound | Direction::Outbound) => true,
+            _ if connection.instance_id != instance_id => false,
             (Direction::Outbound, Direction::Inbound) => {
                 now - connection.established_at <= simultaneous_window
             }
-            (Direction::Local, Direction::Local) | (Direction::Inbound, Direction::Inbound) => false,
-            (_, Direction::Local) => false,
+            (Direction::Inbound, Direction::Inbound) | (_, Direction::Local) => false,
             _ => true,
         });
         let has_replaced = state.connections.len() < previous_count;
         let id = state.next_connection_id;
         state.next_connection_id += 1;
-        let (_close_sender, closed) = oneshot::channel();
-        state.connections.push(Connection { id, direction, established_at: now, waker: None, _close_sender });
+        state.connections.push(Connection {
+            id,
+            direction,
+            instance_id,
+            established_at: now,
+            waker: None,
+            tasks: None,
+        });
         state.wake_writer();
-        Registration { id, closed, is_first: previous_count == 0, has_replaced }
+        Registration { id, is_first: previous_count == 0, has_replaced }
+    }
+
+    /// Lets `tasks` run until connection `id` is replaced or evicted, which may have happened already.
+    pub(crate) fn attach_tasks(&self, id: ConnectionId, tasks: ConnectionTasks) {
+        if let Some(connection) =
+            self.state.lock().connections.iter_mut().find(|connection| connection.id == id)
+        {
+            connection.tasks = Some(tasks);
+        }
     }
 
     /// Removes connection `id`. Returns `false` if it had already been replaced.

@@ -1,20 +1,25 @@
-//! Establishes connections: the listener and the dialer.
+//! The listener, and the options of every socket.
 
 use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsRawFd, sync::Arc, time::Duration};
 
+use nix::{
+    libc,
+    sys::socket::{setsockopt, sockopt::AttachReusePortCbpf},
+};
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::JoinHandle,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use crate::{
-    TransportEvent,
     connection::serve_connection,
     endpoint::Shared,
-    peer::{Direction, Peer},
+    handshake::accept_link,
+    interceptor::{DialedSocket, intercept_socket},
+    peer::Direction,
     rate_limit::RateLimiter,
 };
 
@@ -23,8 +28,6 @@ const LISTEN_BACKLOG: u32 = 1024;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 const MAX_HANDSHAKES_PER_SECOND: u64 = 1000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_DIAL_BACKOFF: Duration = Duration::from_millis(500);
 /// The kernel closes a connection whose sent data stays unacknowledged, or whose window stays closed, this long.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a peer that this endpoint can dial. After a partition, a new connection is faster than TCP's next
@@ -36,8 +39,27 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 const MAX_UNSENT_KERNEL_BYTES: u32 = 256 << 10;
 
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    start_listening(address, false)
+}
+
+/// Listens on a port that one other process of the same user may still hold, and takes all new connections from it.
+///
+/// A gateway's replicas on one machine share a port in this way, since a paused one cannot close its listener.
+pub fn bind_shared_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = start_listening(address, true)?;
+    // The filter returns an index into the port's listeners, oldest first. The kernel ignores it while there is one.
+    let mut filter = libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 1 };
+    let program = libc::sock_fprog { len: 1, filter: &raw mut filter };
+    if let Err(error) = setsockopt(&listener, AttachReusePortCbpf, &program) {
+        tracing::warn!(%address, %error, "a paused replica will keep receiving connections on the shared port");
+    }
+    Ok(listener)
+}
+
+fn start_listening(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    socket.set_reuseport(is_shared)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
@@ -62,6 +84,10 @@ fn configure_socket(socket: TcpStream) -> io::Result<TcpStream> {
     options.set_tcp_user_timeout(Some(REDIAL_TIMEOUT))?;
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME))?;
     Ok(socket)
+}
+
+pub(crate) async fn connect_socket(address: &str) -> io::Result<DialedSocket> {
+    Ok(intercept_socket(address, configure_socket(TcpStream::connect(address).await?)?))
 }
 
 pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
@@ -93,44 +119,15 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
 }
 
 async fn accept_connection(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {
-    let handshake = shared.identity.accept(configure_socket(socket)?);
-    let (key, stream) = timeout(shared.config.handshake_timeout, handshake).await??;
-    if !shared.has_address(&key) {
-        SockRef::from(stream.get_ref().0.get_ref()).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let handshake = accept_link(&shared, DialedSocket::Left(configure_socket(socket)?));
+    let Some((key, link)) = timeout(shared.config.handshake_timeout, handshake).await?? else {
+        return Ok(());
+    };
+    if !shared.has_address(&key)
+        && let DialedSocket::Left(socket) = link.stream.get_ref().0.get_ref()
+    {
+        SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     }
-    let (peer, registration) = shared.add_connection(key, Direction::Inbound);
-    shared.clone().spawn_task(async move { serve_connection(&shared, &peer, registration, stream).await });
+    shared.clone().spawn_task(async move { serve_connection(&shared, key, Direction::Inbound, link).await });
     Ok(())
-}
-
-/// Dials `peer` and serves the connection, again and again while there is something to send.
-pub(crate) async fn dial_peer(shared: Arc<Shared>, peer: Arc<Peer>, address: String) {
-    let mut backoff = MIN_DIAL_BACKOFF;
-    while peer.continue_dialing() {
-        let handshake = Box::pin(async {
-            let socket = configure_socket(TcpStream::connect(&address).await?)?;
-            shared.identity.connect(socket, &peer.key).await
-        });
-        match timeout(shared.config.handshake_timeout, handshake)
-            .await
-            .unwrap_or_else(|error| Err(error.into()))
-        {
-            Ok(stream) => {
-                let established_at = Instant::now();
-                let (_, registration) = shared.add_connection(peer.key, Direction::Outbound);
-                serve_connection(&shared, &peer, registration, stream).await;
-                if established_at.elapsed() > MAX_DIAL_BACKOFF {
-                    backoff = MIN_DIAL_BACKOFF;
-                }
-            }
-            Err(error) => {
-                tracing::debug!(peer = %peer.key, address, %error, "dial failed");
-                if !peer.is_connected() {
-                    shared.emit_event(TransportEvent::Disconnected(peer.key)).await;
-                }
-            }
-        }
-        sleep(backoff).await;
-        backoff = MAX_DIAL_BACKOFF.min(2 * backoff);
-    }
 }

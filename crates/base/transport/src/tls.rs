@@ -18,14 +18,16 @@ use rustls::{
     sign::CertifiedKey,
     version::TLS13,
 };
-use tokio::{io::BufReader, net::TcpStream};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use vireo_crypto::{PublicKey, SigningKey};
 
-/// rustls reads 4 KiB at a time, which without a buffer is as many system calls.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+use crate::buffered_socket::BufferedSocket;
 
-pub type TlsStream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub type TlsStream<S = TcpStream> = tokio_rustls::TlsStream<BufferedSocket<S>>;
 
 /// The version of the framing and of every message. Peers of different versions refuse each other.
 const ALPN_PROTOCOL: &[u8] = b"vireo/4";
@@ -78,15 +80,22 @@ impl TlsIdentity {
     ///
     /// The failure precedes the client's authentication. Another server therefore neither learns the client's key,
     /// nor replaces a connection that it has with this client.
-    pub async fn connect(&self, socket: TcpStream, expected_key: &PublicKey) -> io::Result<TlsStream> {
-        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+        expected_key: &PublicKey,
+    ) -> io::Result<TlsStream<S>> {
+        let socket = BufferedSocket::new(socket);
         let stream = self.connector.connect(create_server_name(expected_key), socket).await?.into();
         get_peer_key(&stream).map(|_| stream)
     }
 
     /// Completes a handshake as the server, and returns the key that the client holds.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(PublicKey, TlsStream)> {
-        let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<(PublicKey, TlsStream<S>)> {
+        let socket = BufferedSocket::new(socket);
         let stream = self.acceptor.accept(socket).await?.into();
         Ok((get_peer_key(&stream)?, stream))
     }
@@ -100,7 +109,7 @@ fn create_server_name(key: &PublicKey) -> ServerName<'static> {
     format!("{head}.{tail}.invalid").try_into().expect("hexadecimal labels form a DNS name")
 }
 
-fn get_peer_key(stream: &TlsStream) -> io::Result<PublicKey> {
+fn get_peer_key<S>(stream: &TlsStream<S>) -> io::Result<PublicKey> {
     let (_, state) = stream.get_ref();
     if state.alpn_protocol() != Some(ALPN_PROTOCOL) {
         return Err(io::Error::other(Error::NoApplicationProtocol));

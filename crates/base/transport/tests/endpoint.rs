@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::mpsc::Receiver,
+    sync::{mpsc::Receiver, watch},
     time::{sleep, timeout},
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::wire::{Channel, Envelope, Message};
-use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TransportEvent};
+use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TlsIdentity, TransportEvent};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -329,4 +329,156 @@ async fn never_evict_a_peer_while_it_has_a_quota_of_its_own() {
         clients.push(client);
     }
     clients[0].expect_disconnection(server.key).await;
+}
+
+/// Stands for one replica's port. It forwards to the replica, hangs like a paused process, or closes each connection.
+struct ReplicaPort {
+    address: SocketAddr,
+    state: watch::Sender<PortState>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum PortState {
+    Closed,
+    Paused,
+    Open(SocketAddr),
+}
+
+impl ReplicaPort {
+    async fn bind(state: PortState) -> Self {
+        let ((proxy, address), (state, receiver)) = (Proxy::bind().await, watch::channel(state));
+        let forward_socket = async |mut inbound: TcpStream, mut state: watch::Receiver<PortState>| {
+            let PortState::Open(target) = *state.wait_for(|state| *state != PortState::Paused).await.ok()?
+            else {
+                return None;
+            };
+            let mut outbound = TcpStream::connect(target).await.ok()?;
+            tokio::select! {
+                _ = tokio::io::copy_bidirectional(&mut inbound, &mut outbound) => return None,
+                _ = state.wait_for(|state| *state == PortState::Paused) => {}
+            }
+            std::future::pending::<Option<()>>().await
+        };
+        tokio::spawn(async move {
+            while let Ok((inbound, _)) = proxy.0.accept().await {
+                tokio::spawn(forward_socket(inbound, receiver.clone()));
+            }
+        });
+        Self { address, state }
+    }
+}
+
+/// Starts a caller of key 1 for which no handshake times out, and every unanswered message counts as silence.
+async fn start_caller(addresses: &[SocketAddr]) -> Node {
+    let addresses = addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",");
+    Node::start(EndpointConfig {
+        addresses: [(get_key(1), addresses)].into(),
+        handshake_timeout: 2 * TEST_TIMEOUT,
+        silence_timeout: Duration::ZERO,
+        ..create_config(2)
+    })
+    .await
+}
+
+/// Sends from `caller` until `replica` receives a message.
+async fn send_until_received(caller: &Node, replica: &mut Node) {
+    loop {
+        caller.send(replica.key, 0, 0);
+        if timeout(Duration::from_millis(10), replica.receive_number()).await.is_ok() {
+            return;
+        }
+    }
+}
+
+#[tokio::test]
+async fn dial_a_standby_again_while_the_handshake_with_a_paused_replica_hangs() {
+    let ports = [ReplicaPort::bind(PortState::Paused).await, ReplicaPort::bind(PortState::Closed).await];
+    let (caller, mut replica) =
+        (start_caller(&[ports[0].address, ports[1].address]).await, Node::start(create_config(1)).await);
+    caller.send(replica.key, 7, 0);
+    sleep(Duration::from_millis(50)).await;
+    ports[1].state.send_replace(PortState::Open(replica.address));
+    assert_eq!(replica.receive_number().await, (caller.key, 7));
+}
+
+#[tokio::test]
+async fn find_the_successor_of_a_silent_replica() {
+    let [mut old, mut new] = [Node::start(create_config(1)).await, Node::start(create_config(1)).await];
+    let ports =
+        [ReplicaPort::bind(PortState::Open(old.address)).await, ReplicaPort::bind(PortState::Closed).await];
+    let mut caller = start_caller(&[ports[0].address, ports[1].address]).await;
+    send_until_received(&caller, &mut old).await;
+    ports[0].state.send_replace(PortState::Paused);
+    ports[1].state.send_replace(PortState::Open(new.address));
+    timeout(TEST_TIMEOUT, send_until_received(&caller, &mut new)).await.unwrap();
+    caller.expect_disconnection(new.key).await;
+    assert!(matches!(caller.receive_event().await, TransportEvent::Connected(_)));
+}
+
+#[tokio::test]
+async fn keep_the_connection_of_a_silent_replica_that_has_no_successor() {
+    let (proxy, proxy_address) = Proxy::bind().await;
+    let mut caller = start_caller(&[proxy_address, ReplicaPort::bind(PortState::Closed).await.address]).await;
+    // Without a window for simultaneous dials, any inbound connection that the replica kept would replace its own.
+    let config = create_client_config(1, caller.key, caller.address);
+    let mut replica =
+        Node::start(EndpointConfig { handshake_timeout: Duration::from_secs(2), ..config }).await;
+    replica.send(caller.key, 0, 0);
+    caller.receive_number().await;
+    assert!(matches!(replica.receive_event().await, TransportEvent::Connected(_)));
+    sleep(Duration::from_secs(2)).await;
+    (0..2).for_each(|number| caller.send(replica.key, number, 0));
+    let (mut inbound, _) =
+        timeout(TEST_TIMEOUT, proxy.0.accept()).await.expect("the caller has not dialed").unwrap();
+    let mut outbound = TcpStream::connect(replica.address).await.unwrap();
+    let _ = timeout(TEST_TIMEOUT, tokio::io::copy_bidirectional(&mut inbound, &mut outbound)).await.unwrap();
+    caller.send(replica.key, 2, 0);
+    for _ in 0..3 {
+        assert!(matches!(replica.receive_event().await, TransportEvent::Message(_)));
+    }
+    assert!(caller.events.is_empty());
+}
+
+#[tokio::test]
+async fn replace_a_new_outbound_connection_with_the_inbound_one_of_a_successor() {
+    let mut old = Node::start(create_config(1)).await;
+    let mut caller = start_caller(&[old.address]).await;
+    send_until_received(&caller, &mut old).await;
+    let mut new = Node::start_client(1, &caller).await;
+    new.send(caller.key, 0, 0);
+    caller.receive_number().await;
+    caller.send(new.key, 7, 0);
+    assert_eq!(new.receive_number().await, (caller.key, 7));
+}
+
+#[tokio::test]
+async fn return_to_the_active_replica_once_a_deposed_one_has_closed() {
+    let mut active = Node::start(create_config(1)).await;
+    let mut caller =
+        start_caller(&[ReplicaPort::bind(PortState::Closed).await.address, active.address]).await;
+    send_until_received(&caller, &mut active).await;
+    let deposed = Node::start_client(1, &caller).await;
+    deposed.send(caller.key, 0, 0);
+    caller.receive_number().await;
+    drop(deposed);
+    caller.expect_disconnection(active.key).await;
+    caller.send(active.key, 7, 0);
+    while active.receive_number().await.1 != 7 {}
+}
+
+#[tokio::test]
+async fn skip_and_count_a_frame_of_an_unknown_channel() {
+    let mut server = Node::start(create_config(1)).await;
+    let (identity, socket) =
+        (TlsIdentity::new(&create_config(2).signing_key), TcpStream::connect(server.address));
+    let mut stream = identity.unwrap().connect(socket.await.unwrap(), &server.key).await.unwrap();
+    let greeting = [1, 0].map(u64::to_le_bytes).concat();
+    let frames = [&[2, 0, 0, 0, 255, 9, 9][..], &[1, 0, 0, 0, Channel::ToVenue as u8, 9]].concat();
+    stream.write_all(&[greeting, frames].concat()).await.unwrap();
+    let envelope = server.receive_envelope().await;
+    assert_eq!((envelope.channel, &envelope.payload[..]), (Channel::ToVenue, &[9][..]));
+    assert!(envelope.decode::<Numbered>().is_err());
+    let mut report = vireo_metrics::Report::default();
+    server.endpoint.report_metrics(&mut report);
+    assert!(report.encode_text().contains("\nvireo_transport_undecodable_messages_total 2.0\n"));
 }

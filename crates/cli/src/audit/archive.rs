@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use vireo_audit::{ArchiveWriter, HistoryBlock, ProofGaps};
+use vireo_commands::progress::create_progress_bar;
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 use vireo_settlement::HistoryStatus;
@@ -117,7 +118,10 @@ impl Archiver {
     }
 
     fn archive_up_to(&mut self, last_height: u64) -> Result<()> {
+        let progress_bar =
+            create_progress_bar(last_height.saturating_sub(self.archive.get_height()), "blocks");
         while self.archive.get_height() < last_height {
+            progress_bar.inc(1);
             let block = self.fetch_next_block().or_else(|error| self.commit_blocks().and(Err(error)))?;
             self.append_block(&block)?;
         }

@@ -1,14 +1,18 @@
 //! `vireo trade disclose` and `vireo trade verify`.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use vireo_audit::{
     CertifiedAuction, DisclosedTrade, Disclosure, DisclosureError, read_disclosure_file,
     write_disclosure_file,
 };
-use vireo_gateway::{AUCTION_DIRECTORY, find_match_notices};
+use vireo_gateway::{AUCTION_DIRECTORY, visit_match_notices};
 use vireo_market::Market;
 use vireo_protocol::{Event, Party, TradeEffects};
 use vireo_reports::{
@@ -24,6 +28,10 @@ use crate::{
     connection::{NetworkFiles, ViewerArguments},
     output::{OutputFormat, check_absent, print_json, print_text},
 };
+
+/// A gateway reports a receipt without waiting until its replicas have written the auction's notice.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(5);
+const NOTICE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct DiscloseArguments {
@@ -69,6 +77,7 @@ pub async fn disclose_trade(
     let mut trade = disclosure.verify(&network.configuration, &market)?;
     if trade.reference.client == viewer.account && !without_quotes {
         (disclosure, trade) = add_auction(&network, auctions, &market, &disclosure, &trade)
+            .await
             .context("cannot add the losing quotes; --without-quotes discloses the trade alone")?;
     }
     write_disclosure_file(&output, &disclosure, &network.configuration)?;
@@ -81,7 +90,7 @@ pub async fn disclose_trade(
 }
 
 /// Returns `disclosure` with the first valid notice in `auction_directory`, or else at the client's gateway.
-fn add_auction(
+async fn add_auction(
     network: &NetworkFiles,
     auction_directory: Option<PathBuf>,
     market: &Market,
@@ -94,20 +103,39 @@ fn add_auction(
         Some(directory) => directory,
         None => network.load_gateway_config(&client.id)?.data_directory.join(AUCTION_DIRECTORY),
     };
-    let mut result = Err(anyhow!("{} has no notice of this auction", directory.display()));
-    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) =
+    let deadline = Instant::now() + NOTICE_TIMEOUT;
+    loop {
+        if let Some(disclosed) = find_auction(network, &directory, market, disclosure)? {
+            return Ok(disclosed);
+        }
+        ensure!(Instant::now() < deadline, "{} has no notice of this auction", directory.display());
+        tokio::time::sleep(NOTICE_POLL_INTERVAL).await;
+    }
+}
+
+/// Fails if `directory` has only invalid notices of the auction.
+fn find_auction(
+    network: &NetworkFiles,
+    directory: &Path,
+    market: &Market,
+    disclosure: &Disclosure,
+) -> Result<Option<(Disclosure, DisclosedTrade)>> {
+    let mut result = Ok(None);
+    let (Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. }) =
         disclosure.first_receipt.get_event()
     else {
         return result;
     };
-    for (certificate, notice) in find_match_notices(&directory, [effects as &TradeEffects])? {
+    let trades = [(effects as &TradeEffects, disclosure.first_receipt.get_header().ledger_time_ms)];
+    visit_match_notices(directory, trades, |certificate, notice| {
         let auction = Some(CertifiedAuction::new(certificate, notice));
         let candidate = Disclosure { auction, ..disclosure.clone() };
-        match candidate.verify(&network.configuration, market) {
-            Ok(trade) => return Ok((candidate, trade)),
-            Err(error) => result = Err(error.into()),
-        }
-    }
+        result = candidate
+            .verify(&network.configuration, market)
+            .map(|trade| Some((candidate, trade)))
+            .map_err(Into::into);
+        result.is_ok()
+    })?;
     result
 }
 
@@ -155,6 +183,9 @@ pub fn verify_disclosure(VerifyArguments { file, genesis, market, format }: Veri
                 block.height,
                 format_time(block.wall_time_ms)
             )
+        }
+        TradeState::Booked => {
+            format!("booked at height {}, which does NOT show that it has settled", trade.accepted.height)
         }
         _ => format!("accepted at height {}, with NO final receipt", trade.accepted.height),
     };
@@ -205,6 +236,7 @@ fn create_client_trade(trade: &DisclosedTrade) -> Trade {
         counterparty: reference.dealer,
         venue: reference.venue,
         mode,
+        is_netted: state == TradeState::Booked,
         accepted,
         state,
         lines: trade.lines.clone(),

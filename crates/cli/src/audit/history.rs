@@ -5,7 +5,6 @@ use std::{
     io::{self, BufReader, BufWriter, Read, Write},
     path::{self, Path, PathBuf},
     process::ExitCode,
-    sync::Arc,
     thread,
     time::Instant,
 };
@@ -14,11 +13,11 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
 use vireo_audit::{
-    ArchiveReader, AuditError, AuditReport, HistoryBlock, HistoryReader, HistoryWriter, ProofGaps,
-    audit_history,
+    ArchiveReader, AuditError, AuditReport, Auditor, HistoryBlock, HistoryReader, HistoryWriter, ProofGaps,
 };
+use vireo_commands::progress::create_progress_bar;
 use vireo_crypto::SigningKey;
-use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
+use vireo_protocol::{NetworkId, limits::SETTLEMENT_QUORUM};
 use vireo_reports::format_time;
 use vireo_runtime::{raise_open_file_limit, sync_directory};
 
@@ -72,6 +71,9 @@ pub struct AuditArguments {
     /// A file from `vireo history export`, or a directory from `vireo history archive`
     #[arg(value_name = "HISTORY")]
     file: PathBuf,
+    /// Keep the audit's state here, so that the next run verifies only later blocks [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
     #[command(flatten)]
     genesis: GenesisArgument,
     #[command(flatten)]
@@ -118,8 +120,9 @@ fn export_history(
     let mut buffer = BufWriter::with_capacity(BUFFER_BYTES, file.as_file_mut());
     let mut writer =
         HistoryWriter::new(&mut buffer, network_id, last_height).with_context(describe_failure)?;
-    let mut gaps = ProofGaps::default();
+    let (mut gaps, progress_bar) = (ProofGaps::default(), create_progress_bar(last_height, "blocks"));
     let mut write_block = |block: HistoryBlock| {
+        progress_bar.inc(1);
         if !block.has_all_proofs() {
             gaps.add_height(block.certified.certificate.header.height);
         }
@@ -152,7 +155,7 @@ fn export_history(
         height += 1;
     }
     buffer.flush().and_then(|()| buffer.get_ref().sync_all()).with_context(describe_failure)?;
-    drop(buffer);
+    drop((buffer, progress_bar));
     let byte_count = file.persist_noclobber(&output).with_context(describe_failure)?.metadata()?.len();
     sync_directory(output_directory).with_context(describe_failure)?;
 
@@ -168,37 +171,49 @@ fn export_history(
     )
 }
 
+/// The first block of `input` is the one at `first_height`.
 fn audit_stream(
-    configuration: &Arc<Configuration>,
+    auditor: Auditor,
+    network_id: NetworkId,
     input: impl Read + Send,
+    first_height: u64,
 ) -> Result<AuditReport, AuditError> {
-    let input = BufReader::with_capacity(BUFFER_BYTES, input);
-    audit_history(configuration, HistoryReader::new(input, *configuration.get_network_id())?)
+    let history = HistoryReader::new(BufReader::with_capacity(BUFFER_BYTES, input), network_id)?;
+    let progress_bar = create_progress_bar(history.get_block_count(), "blocks");
+    auditor.audit_history(history.with_first_height(first_height), |height| progress_bar.set_position(height))
 }
 
 /// Audits the history file that the archive in `directory` would export, without writing that file.
-fn audit_archive(configuration: &Arc<Configuration>, directory: &Path) -> Result<AuditReport> {
-    raise_open_file_limit()?;
-    let network_id = *configuration.get_network_id();
+fn audit_archive(auditor: Auditor, network_id: NetworkId, directory: &Path) -> Result<AuditReport> {
     let (archive, (input, output)) = (ArchiveReader::open(directory, network_id)?, io::pipe()?);
+    let first_height = auditor.get_report().last_header.height.max(1);
     let export = thread::spawn(move || {
         let mut writer = HistoryWriter::new(output, network_id, archive.get_height())?;
-        archive.visit_blocks(1..=archive.get_height(), |block| anyhow::Ok(writer.write_block(&block)?))
+        archive.visit_blocks(first_height..=archive.get_height(), |block| {
+            anyhow::Ok(writer.write_block(&block)?)
+        })
     });
-    match (audit_stream(configuration, input), export.join().expect("the export does not panic")) {
+    match (
+        audit_stream(auditor, network_id, input, first_height),
+        export.join().expect("the export does not panic"),
+    ) {
         // A failed export truncates the stream, and a violation closes it.
         (Err(AuditError::History(_)) | Ok(_), Err(error)) => Err(error),
         (result, _) => Ok(result?),
     }
 }
 
-pub fn run_audit(AuditArguments { file, genesis, format }: AuditArguments) -> Result<ExitCode> {
+pub fn run_audit(AuditArguments { file, state, genesis, format }: AuditArguments) -> Result<ExitCode> {
     let (configuration, started_at) = (genesis.load_configuration()?, Instant::now());
     let input = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    raise_open_file_limit()?;
+    let temporary_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let auditor = Auditor::open(&configuration, state.as_deref().unwrap_or(temporary_directory.path()))?;
+    let (earlier_report, network_id) = (auditor.get_report().clone(), *configuration.get_network_id());
     let report = if file.is_dir() {
-        audit_archive(&configuration, &file)
+        audit_archive(auditor, network_id, &file)
     } else {
-        audit_stream(&configuration, input).map_err(Into::into)
+        audit_stream(auditor, network_id, input, 1).map_err(Into::into)
     };
     let report = report.with_context(|| format!("{} is NOT verified", file.display()))?;
     let (seconds, header) = (started_at.elapsed().as_secs_f64(), &report.last_header);
@@ -207,6 +222,7 @@ pub fn run_audit(AuditArguments { file, genesis, format }: AuditArguments) -> Re
         "verdict": if is_complete { "verified" } else { "incomplete" },
         "network_id": configuration.get_network_id(),
         "height": header.height,
+        "resumed_height": earlier_report.last_header.height,
         "time": format_time(header.wall_time_ms),
         "trade_count": report.trade_count,
         "challenged_claim_count": report.challenged_claim_count,
@@ -219,11 +235,11 @@ pub fn run_audit(AuditArguments { file, genesis, format }: AuditArguments) -> Re
         "unproved_trade_count": report.unproved_trade_count,
         "seconds": seconds,
     });
-    format.print_result(&json, &describe_report(&report, seconds))?;
+    format.print_result(&json, &describe_report(&report, &earlier_report, seconds))?;
     Ok(if is_complete { ExitCode::SUCCESS } else { INCOMPLETE_STATUS.into() })
 }
 
-fn describe_report(report: &AuditReport, seconds: f64) -> String {
+fn describe_report(report: &AuditReport, earlier_report: &AuditReport, seconds: f64) -> String {
     let (height, gap_count) = (report.last_header.height, report.proof_gaps.count_heights());
     let verdict = match gap_count {
         0 => "VERIFIED: every height has its proofs, and no check failed.".to_owned(),
@@ -246,8 +262,18 @@ fn describe_report(report: &AuditReport, seconds: f64) -> String {
         format!("submissions   {} with valid signatures and proofs", report.verified_submission_count),
         format!("execution     {} blocks executed again, with the certified result", height - gap_count),
         format!("nullifiers    {}, each consumed once", report.nullifier_count),
+        format!(
+            "netting       {} trades booked, {} sets settled",
+            report.booked_trade_count, report.settled_set_count
+        ),
+        format!("supply        of {} assets equals their notes and escrows", report.asset_count),
         format!("bonds         conserved at every height, {} at the end", report.bond_total),
-        format!("time          {seconds:.2} s, {:.0} trades/s", report.trade_count as f64 / seconds),
+        format!(
+            "this run      {} blocks after height {}, in {seconds:.2} s, {:.0} trades/s",
+            height - earlier_report.last_header.height,
+            earlier_report.last_header.height,
+            (report.trade_count - earlier_report.trade_count) as f64 / seconds
+        ),
         verdict,
     ];
     lines.join("\n")

@@ -1,12 +1,14 @@
 //! `vireo receipt`: the proof of one ledger event, as a file.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{ops::ControlFlow, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use vireo_audit::{read_receipt_file, write_receipt_file};
+use vireo_audit::{
+    ReceiptDocument, SettlementReceipt, SettlementReceiptError, read_receipt_file, write_receipt_file,
+};
 use vireo_crypto::PublicKey;
-use vireo_protocol::{Event, Nullifier, Receipt, TradeReference, limits::SETTLEMENT_NODE_COUNT};
+use vireo_protocol::{Event, NettingSet, Nullifier, Receipt, TradeReference, limits::SETTLEMENT_NODE_COUNT};
 use vireo_reports::{Viewer, format_time};
 
 use super::{GenesisArgument, describe_missing_changes};
@@ -82,7 +84,22 @@ fn summarize_event(event: &Event) -> EventSummary {
     };
     let summarize_ledger_event =
         |name, is_final| EventSummary { name, is_final, nullifier: None, accounts: Vec::new() };
+    let summarize_set = |name, is_final, set: &NettingSet| {
+        let accounts = vec![("tenderer", set.tenderer), ("counterparty", set.counterparty)];
+        summarize_operation(name, is_final, &set.compute_id(), accounts)
+    };
     match event {
+        Event::TradeBooked(effects) => summarize_trade("trade_booked", false, &effects.reference),
+        Event::SetTendered(tendered) => summarize_set("set_tendered", false, &tendered.set),
+        Event::SetSettled(set) => summarize_set("set_settled", true, set),
+        Event::SetCancelled(set) => summarize_set("set_cancelled", true, set),
+        Event::SetReleased { released, .. } => summarize_set("set_released", true, &released.set),
+        Event::NettingApplied(effects) => summarize_operation(
+            "netting_applied",
+            true,
+            &effects.nullifier,
+            vec![("account", effects.account)],
+        ),
         Event::TradeSettled(effects) => summarize_trade("trade_settled", true, &effects.reference),
         Event::ClaimAccepted { effects, .. } => summarize_trade("claim_accepted", false, &effects.reference),
         Event::ClaimChallenged { reference, .. } => summarize_trade("claim_challenged", false, reference),
@@ -109,8 +126,52 @@ fn summarize_event(event: &Event) -> EventSummary {
     }
 }
 
+/// Returns whether `event` tenders or ends the obligation that `receipts` have booked and perhaps tendered.
+fn continues_obligation(receipts: &[Arc<Receipt>], event: &Event) -> bool {
+    let (Some(Event::TradeBooked(effects)), Some(latest)) =
+        (receipts.first().map(|receipt| receipt.get_event()), receipts.last())
+    else {
+        return false;
+    };
+    match event {
+        Event::SetTendered(tendered) => {
+            let digest = effects.compute_obligation_reference().digest;
+            tendered.references.iter().any(|reference| reference.digest == digest)
+        }
+        Event::SetSettled(set) | Event::SetCancelled(set) => latest.get_event().find_set() == Some(&**set),
+        _ => false,
+    }
+}
+
+/// Returns the proof of the last of a subject's `receipts`, or that of its booking if it is netted and has not settled.
+fn create_document(receipts: &[Arc<Receipt>]) -> ReceiptDocument {
+    let (first, last) = (&receipts[0], &receipts[receipts.len() - 1]);
+    let Event::TradeBooked(booked) = first.get_event() else { return ReceiptDocument::Event(last.clone()) };
+    let settlement = match receipts.iter().rev().nth(1).map(|receipt| receipt.get_event()) {
+        Some(Event::SetTendered(tendered)) => SettlementReceipt::new(booked, tendered, last.clone()),
+        _ => None,
+    };
+    settlement.map_or_else(
+        || ReceiptDocument::Event(first.clone()),
+        |settlement| ReceiptDocument::Settlement(settlement.into()),
+    )
+}
+
+fn summarize_document(document: &ReceiptDocument) -> EventSummary {
+    match document {
+        ReceiptDocument::Event(receipt) => summarize_event(receipt.get_event()),
+        ReceiptDocument::Settlement(settlement) => EventSummary {
+            name: "obligation_settled",
+            is_final: true,
+            nullifier: Some(settlement.obligation.nullifier),
+            accounts: vec![("client", settlement.client), ("dealer", settlement.dealer)],
+        },
+    }
+}
+
 impl Subject {
     /// Returns the subject's receipts in ledger order, of which there is at least one. Refusals are left out.
+    /// Those of a netted trade include each tender of its obligation, and its end.
     ///
     /// It adds the changes up to their heights to the configuration of `network`.
     pub async fn read_receipts(
@@ -122,18 +183,27 @@ impl Subject {
         let order = self.order.as_ref().map(|id| viewer.compute_order_nullifier(network_id, id));
         let payment = self.payment.as_ref().map(|id| viewer.compute_payment_nullifier(network_id, id));
         let nullifier = order.or(payment).or(self.nullifier).expect("clap requires one of the three");
-        let is_selected = |receipt: &&Arc<Receipt>| match receipt.get_event() {
+        let is_selected = |receipts: &[Arc<Receipt>], event: &Event| match event {
             Event::InstructionRefused { .. } | Event::OperationRefused { .. } => false,
-            event => summarize_event(event).nullifier == Some(nullifier),
+            event => {
+                summarize_event(event).nullifier == Some(nullifier) || continues_obligation(receipts, event)
+            }
         };
         let mut ledger = network.connect_as_viewer(viewer).await?;
         let (height, mut receipts) = (ledger.read_latest_header().await?.height, Vec::new());
         network.configuration = ledger.get_configuration().clone();
+        let first_sequence = ledger.locate_nullifier(viewer.account, nullifier, height).await?;
         let collect_receipts = |_, batch: &[Arc<Receipt>]| {
-            receipts.extend(batch.iter().filter(is_selected).cloned());
-            Ok(())
+            for receipt in batch {
+                if is_selected(&receipts, receipt.get_event()) {
+                    receipts.push(receipt.clone());
+                }
+            }
+            let is_final =
+                receipts.last().is_some_and(|receipt| summarize_event(receipt.get_event()).is_final);
+            Ok(if is_final { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         };
-        ledger.visit_receipts(viewer.account, 0, height, collect_receipts).await?;
+        ledger.visit_receipts(viewer.account, first_sequence, height, collect_receipts).await?;
         ensure!(
             !receipts.is_empty(),
             "up to height {height}, the account has no trade or payment with this id or nullifier"
@@ -155,10 +225,15 @@ async fn export_receipt(ExportArguments { subject, output, account }: ExportArgu
     let mut network = account.network.load_network()?;
     let viewer = account.load_viewer(&network)?;
     let receipts = subject.read_receipts(&mut network, &viewer).await?;
-    let receipt = receipts.last().expect("there is at least one");
-    write_receipt_file(&output, receipt, &network.configuration)?;
-    let EventSummary { name, is_final, .. } = summarize_event(receipt.get_event());
-    let (finality, height) = (if is_final { "final" } else { "not yet final" }, receipt.get_header().height);
+    let document = create_document(&receipts);
+    write_receipt_file(&output, &document, &network.configuration)?;
+    let EventSummary { name, is_final, .. } = summarize_document(&document);
+    let finality = match receipts.last().map(|receipt| receipt.get_event()) {
+        _ if is_final => "final",
+        Some(Event::SetCancelled(_)) => "since cancelled",
+        _ => "not yet final",
+    };
+    let height = document.get_receipt().get_header().height;
     print_text(&format!(
         "Wrote the receipt of {name} ({finality}) at height {height} to {}",
         output.display()
@@ -167,14 +242,19 @@ async fn export_receipt(ExportArguments { subject, output, account }: ExportArgu
 
 fn verify_receipt(VerifyArguments { file, genesis, format }: VerifyArguments) -> Result<()> {
     let mut configuration = genesis.load_configuration()?;
-    let receipt = read_receipt_file(&file, &mut configuration)?;
+    let document = read_receipt_file(&file, &mut configuration)?;
+    let receipt = document.get_receipt();
     let network_id = configuration.get_network_id();
-    receipt.verify(&configuration, &mut rand::rng()).map_err(|error| {
-        let summary = describe_missing_changes(&file, &error)
+    document.verify(&configuration).map_err(|error| {
+        let advice = match &error {
+            SettlementReceiptError::Receipt(error) => describe_missing_changes(&file, error),
+            _ => None,
+        };
+        let summary = advice
             .unwrap_or_else(|| format!("{} is NOT a valid receipt of network {network_id}", file.display()));
         anyhow!(error).context(summary)
     })?;
-    let EventSummary { name, is_final, nullifier, accounts } = summarize_event(receipt.get_event());
+    let EventSummary { name, is_final, nullifier, accounts } = summarize_document(&document);
     let (height, time) = (receipt.get_header().height, format_time(receipt.get_header().wall_time_ms));
     let signers: Vec<_> = receipt.certificate.signatures.iter().map(|(index, _)| index).collect();
     let mut lines = vec![

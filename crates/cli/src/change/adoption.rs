@@ -9,7 +9,7 @@ use vireo_commands::print_diagnostic;
 use vireo_crypto::SigningKey;
 use vireo_protocol::{ChangeAction, RULES_VERSION, Rules, SignedChange, Submission};
 
-use super::save_changes;
+use super::{save_changes, support_check::check_rules_support};
 use crate::{
     connection::{NetworkFiles, read_signing_key},
     ledger::LedgerReader,
@@ -82,6 +82,7 @@ pub async fn replace_rules_1(network: &mut NetworkFiles) -> Result<bool> {
         );
         return Ok(false);
     }
+    check_rules_support(network, &signed.change.action, &[]).await?;
     let mut ledger = network.connect_to_ledger().await?;
     wait_for_earlier_trades(network, &mut ledger, &signed.change.action).await?;
     let number = signed.change.number;

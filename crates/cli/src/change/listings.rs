@@ -46,6 +46,8 @@ impl ListingArguments {
             }
             let id = instrument.id.clone();
             changes.push(MarketChange::ListInstrument { instrument, issuer_indexes });
+            let day_count = file.settlement_days.get(&id);
+            changes.extend(day_count.map(|&count| MarketChange::SetSettlementDays(id.clone(), count)));
             changes.extend(prices.get(&id).map(|&price| MarketChange::SetReferencePrice { id, price }));
         }
         Ok(changes)
@@ -63,7 +65,7 @@ impl ListingArguments {
 }
 
 impl InstrumentFileArguments {
-    /// Returns a correction for each row whose terms differ from the listed ones.
+    /// Returns a correction for each row whose terms differ from the listed ones. An empty `settlement_days` is no change.
     pub(super) fn create_corrections(&self, market: &Market) -> Result<Vec<MarketChange>> {
         let file = InstrumentFile::load_listings(&self.file, &self.table_options)?;
         let (prices, mut changes) = (file.list_reference_prices(), Vec::new());
@@ -77,6 +79,9 @@ impl InstrumentFileArguments {
                 );
                 return Err(InvalidArgument::new("FILE", reason).into());
             }
+            let day_count =
+                file.settlement_days.get(id).filter(|count| **count != market.get_settlement_days(id));
+            changes.extend(day_count.map(|&count| MarketChange::SetSettlementDays(id.clone(), count)));
             if encode(&previous) != encode(&instrument) {
                 changes.push(MarketChange::CorrectInstrument { previous, instrument });
             }

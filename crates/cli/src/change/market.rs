@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail};
 use vireo_ceremony::{Layout, NodeDescriptor, read_descriptor, read_member_descriptors};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone, list_market_commitments,
+    Currency, Date, InstrumentId, Market, MarketChange, MarketUpdate, MemberId, TimeZone,
+    list_market_commitments,
 };
 use vireo_market_sync::{Delivery, read_market};
 use vireo_protocol::{ChangeAction, Configuration, SignedChange, StagedChange};
@@ -44,8 +45,11 @@ pub enum MarketProposal {
     RollDate { date: Date },
     /// Let the business date roll by itself
     ScheduleRolls(ScheduleArguments),
-    /// Change the market's time zone or holidays
+    /// Change the market's time zone or holidays, or the holidays of one currency
     ChangeCalendar {
+        /// Change the holidays of this currency, on which no netted trade in it settles, instead of the market's
+        #[arg(long, value_name = "CODE", conflicts_with = "time_zone")]
+        currency: Option<Currency>,
         /// An IANA name, such as Europe/London
         #[arg(long, value_name = "NAME")]
         time_zone: Option<TimeZone>,
@@ -123,7 +127,16 @@ impl MarketProposal {
             Self::CorrectInstruments(arguments) => arguments.create_corrections(&market)?,
             Self::SuspendInstrument { id } => vec![MarketChange::SuspendInstrument(id)],
             Self::ReinstateInstrument { id } => vec![MarketChange::ReinstateInstrument(id)],
-            Self::ChangeCalendar { time_zone, add_holidays, remove_holidays } => {
+            Self::ChangeCalendar { currency: Some(currency), add_holidays, remove_holidays, .. } => {
+                (add_holidays.into_iter().map(|date| MarketChange::AddCurrencyHoliday(currency, date)))
+                    .chain(
+                        remove_holidays
+                            .into_iter()
+                            .map(|date| MarketChange::RemoveCurrencyHoliday(currency, date)),
+                    )
+                    .collect()
+            }
+            Self::ChangeCalendar { currency: None, time_zone, add_holidays, remove_holidays } => {
                 (time_zone.into_iter().map(MarketChange::SetTimeZone))
                     .chain(add_holidays.into_iter().map(MarketChange::AddHoliday))
                     .chain(remove_holidays.into_iter().map(MarketChange::RemoveHoliday))
@@ -159,7 +172,9 @@ impl MarketProposal {
             changes.push(MarketChange::RequireCouponRecords);
         }
         let update = MarketUpdate { salt: Digest(rand::random()), changes };
-        market.check_update(&update).map_err(|error| InvalidArgument::new("change", error))?;
+        market
+            .check_proposal(&update, network.configuration.get_rules())
+            .map_err(|error| InvalidArgument::new("change", error))?;
         Ok(update)
     }
 }
@@ -173,7 +188,7 @@ pub(super) async fn prepare_update(
     let (number, publisher) = (signed.change.number, create_publisher(network));
     let (market, index) = load_market_at(network, number.saturating_sub(1))?;
     if market.get_update_count() == index {
-        market.check_update(update)?;
+        market.check_proposal(update, network.configuration.get_rules())?;
     }
     (publisher.stage_update(&market, signed, update).await)
         .with_context(|| format!("change {number} is not submitted, because its market update is not stored"))

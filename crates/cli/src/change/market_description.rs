@@ -82,6 +82,13 @@ impl UpdateDescriber<'_> {
             MarketChange::SetTimeZone(time_zone) => format!("set the time zone to {time_zone}"),
             MarketChange::AddHoliday(date) => format!("add the holiday {date}"),
             MarketChange::RemoveHoliday(date) => format!("remove the holiday {date}"),
+            MarketChange::AddCurrencyHoliday(currency, date) => format!("add the {currency} holiday {date}"),
+            MarketChange::RemoveCurrencyHoliday(currency, date) => {
+                format!("remove the {currency} holiday {date}")
+            }
+            MarketChange::SetSettlementDays(id, day_count) => {
+                format!("let netted trades in {id} settle regularly at T+{day_count}")
+            }
         }
     }
 

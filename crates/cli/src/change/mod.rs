@@ -6,15 +6,19 @@ mod market;
 mod market_description;
 mod proposal;
 pub mod roll_schedule;
+mod support_check;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use vireo_ceremony::Layout;
 use vireo_commands::change::{
     ChangeFile, SignArguments, describe_change, summarize_action, write_change_file,
 };
+use vireo_harness::network::Endpoints;
 use vireo_market::{Market, MarketUpdate};
+use vireo_market_sync::read_market;
 use vireo_protocol::{Change, ChangeAction, Configuration, SignedChange, Submission};
 use vireo_reports::{
     format_time,
@@ -27,6 +31,7 @@ use self::{
     market::{MarketProposal, prepare_update, publish_update, read_signer_market},
     market_description::UpdateDescriber,
     proposal::Proposal,
+    support_check::check_rules_support,
 };
 use crate::{
     connection::{NetworkArguments, NetworkFiles},
@@ -69,6 +74,9 @@ pub struct SubmitArguments {
     /// One or more copies of the change, whose signatures are merged
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
+    /// Adopt later rules although this node has not reported that it supports them. Unless it does, it stops
+    #[arg(long = "without-node", value_name = "NAME")]
+    exempt_nodes: Vec<String>,
     #[command(flatten)]
     network: NetworkArguments,
     #[command(flatten)]
@@ -104,11 +112,32 @@ fn describe_file(
     describe_change(configuration, change) + &market_update.map(describe_update).unwrap_or_default()
 }
 
+/// Names the member whose account `change` freezes or unfreezes. The change itself has only the key.
+fn describe_member(change: &Change, read_market: impl FnOnce() -> Option<Market>) -> String {
+    let (ChangeAction::FreezeAccount { account } | ChangeAction::UnfreezeAccount { account }) = change.action
+    else {
+        return String::new();
+    };
+    let id = read_market().and_then(|market| Some(market.get_member_by_account(&account)?.id.to_string()));
+    format!(
+        "\n  {:<13} {}",
+        "member",
+        id.as_deref().unwrap_or("unknown: no market.json here lists the account")
+    )
+}
+
 pub fn save_changes(network: &NetworkFiles) -> Result<()> {
-    Ok(write_changes(
-        &network.layout.get_genesis_file().with_file_name(CHANGES_FILE),
-        &network.configuration,
-    )?)
+    let NetworkFiles { layout, configuration, .. } = network;
+    write_changes(&layout.get_genesis_file().with_file_name(CHANGES_FILE), configuration)?;
+    // `endpoints.json` has the REST address and the token of each issuer's current node.
+    if configuration
+        .issuers
+        .iter()
+        .any(|&account| configuration.get_accounts().get_issuer_revision(account) > 0)
+    {
+        Endpoints::refresh_file(layout)?;
+    }
+    Ok(())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -138,7 +167,8 @@ async fn propose_change(ProposeArguments { output, network, kind }: ProposeArgum
         .map_err(|error| InvalidArgument::new("change", error))?;
     let market = update.as_ref().map(|_| network.load_market()).transpose()?;
     let (description, threshold) = (
-        describe_file(&network.configuration, &change, update.as_ref(), market.as_ref()),
+        describe_file(&network.configuration, &change, update.as_ref(), market.as_ref())
+            + &describe_member(&change, || network.load_market().ok()),
         network.configuration.operators.threshold,
     );
     write_change_file(&output, SignedChange::new(change), update)?;
@@ -150,11 +180,14 @@ fn sign_change(arguments: SignArguments) -> Result<()> {
     let (configuration, signing_key) = arguments.check_change(&signed)?;
     let market = update.as_ref().and_then(|_| read_signer_market(&arguments.genesis, &configuration));
     (update.iter().try_for_each(|update| match &market {
-        Some(market) => market.check_update(update),
+        Some(market) => market.check_proposal(update, configuration.get_rules()),
         None => update.check_plausibility(&Default::default()),
     }))
     .with_context(|| format!("{} is not a valid change of the market", file.display()))?;
-    let description = describe_file(&configuration, &signed.change, update.as_ref(), market.as_ref());
+    let description = describe_file(&configuration, &signed.change, update.as_ref(), market.as_ref())
+        + &describe_member(&signed.change, || {
+            read_market(&arguments.genesis.with_file_name(Layout::MARKET_FILE)).ok()
+        });
     arguments.confirm_and_sign(&description, &signing_key, signed, update)
 }
 
@@ -176,13 +209,16 @@ fn merge_change_files(files: &[PathBuf]) -> Result<(SignedChange, Option<MarketU
 }
 
 /// Succeeds again for a change that the ledger already has, so that a retry is safe.
-async fn submit_change(SubmitArguments { files, network, format }: SubmitArguments) -> Result<()> {
+async fn submit_change(
+    SubmitArguments { files, exempt_nodes, network, format }: SubmitArguments,
+) -> Result<()> {
     let (mut network, (signed, update)) = (network.load_network()?, merge_change_files(&files)?);
     let (number, mut ledger) = (signed.change.number, network.update_configuration().await?);
     (network.configuration.check_signed_change(&signed))
         .with_context(|| format!("{} is invalid", files[0].display()))?;
     roll_schedule::save_rolls(&network).await?;
     if number > network.configuration.get_change_count() {
+        check_rules_support(&network, &signed.change.action, &exempt_nodes).await?;
         wait_for_earlier_trades(&network, &mut ledger, &signed.change.action).await?;
     }
     let submission = match &update {

@@ -8,6 +8,7 @@ use vireo_ceremony::{
 };
 use vireo_commands::change::read_node;
 use vireo_crypto::{ProofScheme, PublicKey};
+use vireo_market::MemberId;
 use vireo_protocol::{
     ChangeAction, NodeAddress, Operators, RULES_VERSION, Rules, VenueId, limits::VENUE_COMMITTEE_SIZE,
 };
@@ -55,6 +56,19 @@ pub enum Proposal {
         #[arg(long, value_name = "COUNT")]
         threshold: u8,
     },
+    /// Stop a member's trades, payments and withdrawals, and transfers to it. The ledger enforces that
+    FreezeMember(FrozenAccount),
+    /// End a freeze
+    UnfreezeMember(FrozenAccount),
+    /// Give an issuer another signing key and node. It keeps its assets, its used ids and its pending withdrawals
+    ReplaceIssuerKey {
+        /// The issuer's position in the genesis file, from 0
+        #[arg(long)]
+        index: u8,
+        /// The descriptor of the new node
+        #[arg(long, value_name = "NAME")]
+        node: String,
+    },
     /// Adopt this release's ledger rules. Every node must run this release first
     AdoptRules {
         /// The scheme of new proofs [default: the network's present one]
@@ -80,6 +94,23 @@ pub struct VenueArguments {
     /// How long the old keys stay valid, so that trades in flight complete. Use 0 if they are compromised
     #[arg(long, value_name = "MS", default_value_t = 30_000)]
     overlap_ms: u64,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct FrozenAccount {
+    id: Option<MemberId>,
+    /// An account's key instead of a member, such as one to which a thief has transferred
+    #[arg(long, value_name = "KEY")]
+    account: Option<PublicKey>,
+}
+
+impl FrozenAccount {
+    fn find_key(self, network: &NetworkFiles) -> Result<PublicKey> {
+        let Some(id) = self.id else { return self.account.context("expected ID or --account") };
+        let account = network.load_market()?.get_member(&id).map(|member| member.address.account);
+        Ok(account.ok_or_else(|| InvalidArgument::new("ID", format!("{id} is not a member")))?)
+    }
 }
 
 fn read_operator(layout: &Layout, name: &str) -> Result<PublicKey> {
@@ -152,6 +183,19 @@ impl Proposal {
             }
             Self::RetireVenue(VenueArguments { venue, overlap_ms }) => {
                 (ChangeAction::RetireVenue { venue, overlap_ms }, Vec::new())
+            }
+            Self::FreezeMember(member) => {
+                (ChangeAction::FreezeAccount { account: member.find_key(network)? }, Vec::new())
+            }
+            Self::UnfreezeMember(member) => {
+                (ChangeAction::UnfreezeAccount { account: member.find_key(network)? }, Vec::new())
+            }
+            Self::ReplaceIssuerKey { index, node } => {
+                let (node, issuers) = (read_node(layout, &node, Role::Issuer)?, &configuration.issuers);
+                let &account = issuers.get(usize::from(index)).ok_or_else(|| {
+                    InvalidArgument::new("--index", format!("{index} is not below {}", issuers.len()))
+                })?;
+                (ChangeAction::ReplaceIssuerKey { account, key: node.key }, vec![node])
             }
             Self::AdoptRules { proof_scheme } => {
                 let proof_scheme = proof_scheme.unwrap_or(configuration.parameters.proof_scheme);

@@ -18,9 +18,6 @@ pub struct ScheduleArguments {
     /// Roll at this time of every business day, in the market's time zone
     #[arg(long, value_name = "HH:MM", group = "schedule", value_parser = |text: &str| Time::strptime("%H:%M", text))]
     daily_at: Option<Time>,
-    /// The business days by which the business date leads the calendar until that time, such as 1 for T+1 [default: 0]
-    #[arg(long, value_name = "N", conflicts_with_all = ["at", "manual"])]
-    settlement_days: Option<u8>,
     /// Roll once at each of these instants, such as 2027-02-01T17:00:00Z. One that has passed rolls at once
     #[arg(long, value_name = "TIMES", group = "schedule", value_delimiter = ',')]
     at: Vec<Timestamp>,
@@ -35,10 +32,7 @@ impl ScheduleArguments {
         let (schedule, earliest_ms) = match self.daily_at {
             Some(time) => {
                 let (hour, minute) = (time.hour().unsigned_abs(), time.minute().unsigned_abs());
-                (
-                    RollSchedule::Daily { hour, minute, settlement_days: self.settlement_days.unwrap_or(0) },
-                    now_ms,
-                )
+                (RollSchedule::Daily { hour, minute, settlement_days: 0 }, now_ms)
             }
             None if self.manual => (RollSchedule::Manual, now_ms),
             None => {

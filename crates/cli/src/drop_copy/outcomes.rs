@@ -57,6 +57,8 @@ pub(super) struct FinalTrade {
     pub trade_tag: Digest,
     pub mode: Mode,
     pub is_settled: bool,
+    /// Whether it is booked for a net settlement, which no venue sees.
+    pub is_netted: bool,
     pub accepted_header: Header,
     pub final_header: Header,
 }
@@ -96,7 +98,9 @@ impl OutcomeScanner {
             for record in &block.records {
                 let Some((nullifier, trade_tag)) = record.nullifier.zip(record.trade_tag) else { continue };
                 let (mode, accepted_header) = match record.kind {
-                    EventKind::TradeSettled if is_accepting => (Mode::Proven, header),
+                    EventKind::TradeSettled | EventKind::TradeBooked if is_accepting => {
+                        (Mode::Proven, header)
+                    }
                     EventKind::ClaimAccepted if is_accepting => {
                         self.pending_claims.insert(nullifier, header);
                         self.pending_heights.insert((height, nullifier));
@@ -112,13 +116,15 @@ impl OutcomeScanner {
                 let first_height = self.pending_heights.first().map_or(height, |(height, _)| *height);
                 let cursor = FeedCursor { first_height, position: (height, record.index) };
                 if cursor.position > self.start.position {
-                    let is_settled = record.kind != EventKind::ClaimRejected;
+                    let is_netted = record.kind == EventKind::TradeBooked;
+                    let is_settled = record.kind != EventKind::ClaimRejected && !is_netted;
                     trades.push(FinalTrade {
                         cursor,
                         nullifier,
                         trade_tag,
                         mode,
                         is_settled,
+                        is_netted,
                         accepted_header,
                         final_header: header,
                     });
@@ -161,10 +167,7 @@ mod tests {
         let blocks =
             (1..).zip(RECORDS.chunks(2)).skip(cursor.first_height as usize - 1).map(|(height, records)| {
                 PublicBlock {
-                    certificate: CertifiedHeader {
-                        header: Header { height, ..Default::default() },
-                        signatures: Vec::new(),
-                    },
+                    certificate: CertifiedHeader::new(Header { height, ..Default::default() }, Vec::new()),
                     record_count: 2,
                     records: (0..).zip(records).map(create_record).collect(),
                 }

@@ -22,10 +22,14 @@ pub(super) type ReportedTrade = (FinalTrade, Option<TradeTerms>);
 pub(super) fn check_terms(market: &Market, trade: &FinalTrade, terms: &TradeTerms) -> Result<()> {
     ensure!(
         [terms.client, terms.dealer].iter().all(|account| market.get_member_by_account(account).is_some())
-            && terms
-                .lines
-                .iter()
-                .all(|(assets, amounts)| TradeLine::new(market, *assets, amounts).pricing.is_some()),
+            && terms.lines.iter().all(|(assets, amounts)| TradeLine::from_amounts(
+                market,
+                *assets,
+                amounts,
+                trade.is_netted
+            )
+            .pricing
+            .is_some()),
         "trade {} requires a market update that this directory lacks; {FETCH_ADVICE}",
         trade.nullifier
     );
@@ -62,7 +66,8 @@ pub(super) fn create_trade_table<'a>(
     let create_row = move |(trade, terms): &ReportedTrade, index: usize| {
         let format_line = |terms: &TradeTerms| {
             let (assets, amounts) = terms.lines.get(index)?;
-            let line = TradeLine::new(market, *assets, amounts).convert_to_listed(market);
+            let line =
+                TradeLine::from_amounts(market, *assets, amounts, trade.is_netted).convert_to_listed(market);
             let (instrument, pricing) = market.get_instrument_by_assets(&line.assets).zip(line.pricing)?;
             Some([
                 line.settlement_date.to_string(),
@@ -95,8 +100,15 @@ pub(super) fn create_trade_table<'a>(
             accrued,
             cash,
             currency,
-            trade.mode.get_keyword().to_owned(),
-            if trade.is_settled { "settled" } else { "rejected" }.to_owned(),
+            if trade.is_netted { "netted" } else { trade.mode.get_keyword() }.to_owned(),
+            if trade.is_netted {
+                "booked"
+            } else if trade.is_settled {
+                "settled"
+            } else {
+                "rejected"
+            }
+            .to_owned(),
             trade.accepted_header.height.to_string(),
             trade.final_header.height.to_string(),
         ]

@@ -154,6 +154,7 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Result<Ta
         Text("reference"),
         Text("status"),
         Text("nullifier"),
+        Text("member_status"),
     ];
     let create_row = move |movement: Movement| {
         let asset = &formats[&movement.asset];
@@ -169,6 +170,7 @@ fn create_movement_table(market: &Market, movements: Vec<Movement>) -> Result<Ta
             movement.reference,
             movement.status.map(|status| status.to_string()).unwrap_or_default(),
             movement.nullifier.to_string(),
+            if movement.is_member_frozen { "frozen" } else { "" }.to_owned(),
         ]
     };
     Ok(Table::new(columns, movements.into_iter().map(create_row)))

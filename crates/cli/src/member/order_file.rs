@@ -1,17 +1,17 @@
 //! Reads a blotter of orders. A file with any error yields no order at all.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, mem::discriminant, path::Path};
 
 use anyhow::Context;
 use vireo_gateway::{
-    api::{DealerLimits, MAX_LIFETIME_MS, NewOrder, NewOrderLine},
+    api::{DealerLimits, MAX_LIFETIME_MS, NewOrder, NewOrderLine, OrderMode},
     validate_order,
 };
-use vireo_market::{CurrencyValue, Market, MemberId, invert_side};
-use vireo_protocol::{Configuration, Mode, Side, limits::MAX_LINES_PER_ORDER};
+use vireo_market::{CurrencyValue, Market, MemberId, Tenor, invert_side};
+use vireo_protocol::{Configuration, Side, limits::MAX_LINES_PER_ORDER};
 use vireo_tables::{Column, ColumnKind, InputError, Keyword, Row, RowPosition, Table, TableOptions};
 
-use super::terms::{find_member, find_order_instrument, parse_id, select_dealers};
+use super::terms::{ModeName, find_member, find_order_instrument, parse_id, select_dealers};
 
 const MAX_ORDERS_PER_FILE: usize = 1_000_000;
 
@@ -25,6 +25,7 @@ const LIMIT_PRICE: Column = Column::required("limit_price", ColumnKind::Rate);
 const DEALERS: Column = Column::required("dealers", ColumnKind::Text);
 const LINE: Column = Column::optional("line", ColumnKind::Amount);
 const MODE: Column = Column::optional("mode", ColumnKind::Text);
+const TENOR: Column = Column::optional("tenor", ColumnKind::Text);
 const CLIENT_ID: Column = Column::optional("client_id", ColumnKind::Text);
 const SETTLEMENT_DATE: Column = Column::optional("settlement_date", ColumnKind::Date);
 const LIFETIME_MS: Column = Column::optional("lifetime_ms", ColumnKind::Amount);
@@ -32,7 +33,7 @@ const LIFETIME_MS: Column = Column::optional("lifetime_ms", ColumnKind::Amount);
 const CURRENCY_VALUES: Column = Column::optional("currency_values", ColumnKind::Text);
 /// Replaces `quantity` in its row.
 const TERMS_AMOUNT: Column = Column::optional("terms_amount", ColumnKind::Amount);
-const COLUMNS: [Column; 13] = [
+const COLUMNS: [Column; 14] = [
     ORDER_ID,
     INSTRUMENT_ID,
     SIDE,
@@ -41,6 +42,7 @@ const COLUMNS: [Column; 13] = [
     DEALERS,
     LINE,
     MODE,
+    TENOR,
     CLIENT_ID,
     SETTLEMENT_DATE,
     LIFETIME_MS,
@@ -58,7 +60,7 @@ pub fn create_order(
     order_id: String,
     lines: Vec<NewOrderLine>,
     dealers: Vec<MemberId>,
-    mode: Mode,
+    mode: OrderMode,
 ) -> NewOrder {
     NewOrder {
         order_id,
@@ -117,7 +119,8 @@ pub fn read_orders(
         }
         for (column, is_equal) in [
             (DEALERS, order.dealers == first_row.dealers),
-            (MODE, order.mode == first_row.mode),
+            (MODE, discriminant(&order.mode) == discriminant(&first_row.mode)),
+            (TENOR, order.mode == first_row.mode),
             (SETTLEMENT_DATE, order.settlement_date == first_row.settlement_date),
             (LIFETIME_MS, order.lifetime_ms == first_row.lifetime_ms),
             (CURRENCY_VALUES, order.currency_values == first_row.currency_values),
@@ -210,15 +213,22 @@ fn parse_row(
     }
     let dealers = select_dealers(market, client, &split_names(market, row.get_cell(DEALERS)))
         .map_err(|reason| row.create_error(DEALERS, reason))?;
-    let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(Mode::Proven);
+    let mode = row.parse_optional(MODE, |column| row.parse_keyword(column))?.unwrap_or(ModeName::Proven);
+    let tenor = row.parse_optional(TENOR, |column| {
+        row.get_cell(column).parse::<Tenor>().map_err(|error| row.create_error(column, error))
+    })?;
+    let mode = mode.with_tenor(tenor).map_err(|reason| row.create_value_error(TENOR, reason))?;
     let line_number =
         row.parse_optional(LINE, |column| row.parse_integer(column, 1..=MAX_LINES_PER_ORDER as u64))?;
     let line_number = line_number.unwrap_or(1) as usize;
     let settlement_date = row.parse_optional(SETTLEMENT_DATE, |column| row.parse_date(column))?;
-    if is_new && settlement_date.is_some_and(|date| date != market.settlement_date) {
+    if is_new && !mode.is_netted() && settlement_date.is_some_and(|date| date != market.settlement_date) {
         return Err(row.create_value_error(
             SETTLEMENT_DATE,
-            format!("the market settles on {}", market.settlement_date),
+            format!(
+                "the market settles on {}, and only a netted order can state a later date",
+                market.settlement_date
+            ),
         ));
     }
     let lifetime_ms =
@@ -351,6 +361,31 @@ mod tests {
         let error =
             read_text(&format!("{text}A2,EURUSD,buy,1,,,2027-02-01\n"), create_market_spec()).unwrap_err();
         assert_eq!((error.line, error.field), (Some(3), Some("settlement_date")));
+    }
+
+    #[test]
+    fn read_the_tenor_and_the_date_of_a_netted_order() {
+        let read_rows = |rows: &str| {
+            read_text(&(HEADER.replace("mode", "mode,tenor,settlement_date") + rows), create_market_spec())
+        };
+        let orders =
+            read_rows("A,,EURUSD,buy,1,,,Netted,t+2,\nB,,EURUSD,buy,1,,,netted,,2027-02-03\n").unwrap();
+        assert_eq!(
+            Vec::from_iter(orders.iter().map(|order| (order.mode, order.settlement_date))),
+            [
+                (OrderMode::Netted(Some(Tenor::BusinessDays(2))), None),
+                (OrderMode::Netted(None), "2027-02-03".parse().ok())
+            ]
+        );
+        for (rows, field, cause) in [
+            ("A,,EURUSD,buy,1,,,,T+1,\n", "tenor", "requires the mode netted"),
+            ("A,,EURUSD,buy,1,,,netted,T+6,\n", "tenor", "T+0 to T+5"),
+            ("A,1,EURUSD,buy,1,,,netted,T+1,\nA,2,EURUSD,buy,1,,,netted,T+2,\n", "tenor", "differs"),
+            ("A,,EURUSD,buy,1,,,netted,,2027-01-30\n", "order_id", "weekend"),
+        ] {
+            let error = read_rows(rows).unwrap_err();
+            assert!(error.field == Some(field) && error.message.contains(cause), "{error}");
+        }
     }
 
     #[test]

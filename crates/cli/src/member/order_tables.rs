@@ -32,6 +32,9 @@ pub fn describe_status(status: &OrderStatus) -> (&'static str, String) {
                 Failure::QuoteTimeout => {
                     ("quote_timeout", "a dealer's answer was late, and no other quote could trade")
                 }
+                Failure::CreditLimit => {
+                    ("credit_limit", "no dealer has room under the member's credit limits")
+                }
             };
             let progress = match status.last_phase {
                 None => "",
@@ -65,6 +68,10 @@ pub fn describe_status(status: &OrderStatus) -> (&'static str, String) {
                     ("challenged", describe_deadline("response", response_deadline_ledger_ms))
                 }
                 TradeStage::Settled(_) => ("settled", String::new()),
+                TradeStage::Booked(_) => {
+                    let date = trade.lines.first().map(|line| line.settlement_date.to_string());
+                    ("booked", format!("it settles net on {}", date.as_deref().unwrap_or("its value date")))
+                }
                 TradeStage::Rejected(_) => {
                     ("rejected", "the claim lost its challenge, and was refunded".into())
                 }
@@ -84,6 +91,7 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
         Decimal("limit_price"),
         Text("mode"),
         Text("dealers"),
+        Text("settlement_date"),
     ];
     let rows = orders.iter().flat_map(move |order| {
         order.lines.iter().zip(1u16..).map(move |(line, line_number)| {
@@ -101,11 +109,13 @@ pub fn create_order_table<'a>(orders: &'a [NewOrder], market: &'a Market) -> Tab
                 quantity,
                 terms_amount,
                 line.limit_price.map(|price| instrument.format_price(price)).unwrap_or_default(),
-                order.mode.get_keyword().to_owned(),
+                if order.mode.is_netted() { "netted" } else { order.mode.get_ledger_mode().get_keyword() }
+                    .to_owned(),
                 match &order.dealers[..] {
                     [] => "all".to_owned(),
                     dealers => dealers.iter().map(MemberId::as_str).collect::<Vec<_>>().join(", "),
                 },
+                vireo_gateway::resolve_date(market, order).map(|date| date.to_string()).unwrap_or_default(),
             ]
         })
     });
@@ -176,9 +186,9 @@ pub fn create_status_table<'a>(
         };
         let dealer = trade.and_then(|trade| trade.counterparty.as_ref()).map(MemberId::to_string);
         let final_height = match trade.map(|trade| trade.stage) {
-            Some(TradeStage::Settled(position) | TradeStage::Rejected(position)) => {
-                position.height.to_string()
-            }
+            Some(
+                TradeStage::Settled(position) | TradeStage::Rejected(position) | TradeStage::Booked(position),
+            ) => position.height.to_string(),
             _ => String::new(),
         };
         let head = [order_id.clone(), name.to_owned(), dealer.unwrap_or_default()];

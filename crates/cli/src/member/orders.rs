@@ -14,8 +14,8 @@ use vireo_gateway::api::{
     OrderState, OrderStatus, Reply, StreamItem, TradeStage,
 };
 use vireo_gateway::validate_order;
-use vireo_market::{Market, MemberId, invert_side};
-use vireo_protocol::{Configuration, Mode, Side};
+use vireo_market::{Date, Market, MemberId, Tenor, invert_side};
+use vireo_protocol::{Configuration, Side};
 use vireo_tables::{Keyword, RowCountOption, TableOptions, TableSummary};
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     order_tables::{create_order_table, create_status_table, describe_status, find_unlisted_instrument},
     respelled_orders::check_respelled_ids,
     retry_call,
-    terms::{find_order_instrument, parse_id, select_dealers},
+    terms::{ModeName, find_order_instrument, parse_id, select_dealers},
 };
 use crate::{
     connection::MemberArguments,
@@ -72,9 +72,15 @@ pub struct SubmitArguments {
     /// A dealer to ask for a quote. Repeat the option for each [default: every dealer]
     #[arg(long = "dealer", value_name = "ID")]
     dealers: Vec<String>,
-    /// proven settles at once, and optimistic after the challenge window
-    #[arg(long, default_value = "proven", value_parser = Mode::parse_keyword)]
-    mode: Mode,
+    /// proven settles at once, optimistic after the challenge window, and netted on its value date
+    #[arg(long, default_value = "proven", value_parser = ModeName::parse_keyword)]
+    mode: ModeName,
+    /// The value date of a netted order: T+0 to T+5, or regular [default: regular, unless --settlement-date is given]
+    #[arg(long)]
+    tenor: Option<Tenor>,
+    /// Trade only for this date, as YYYY-MM-DD. Only a netted order can state one after the business date
+    #[arg(long, value_name = "DATE")]
+    settlement_date: Option<Date>,
     /// How long the order may trade, up to an hour [default: four quote timeouts plus 26000]
     #[arg(long, value_name = "MILLISECONDS")]
     lifetime_ms: Option<u64>,
@@ -85,7 +91,7 @@ pub struct SubmitArguments {
 #[derive(clap::Args)]
 pub struct SubmitFileArguments {
     /// Has the columns order_id, instrument_id, side, quantity, limit_price and dealers, and optionally line, mode,
-    /// terms_amount, settlement_date, lifetime_ms and currency_values
+    /// tenor, terms_amount, settlement_date, lifetime_ms and currency_values
     file: PathBuf,
     #[command(flatten)]
     table_options: TableOptions,
@@ -160,7 +166,7 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             .await
         }
         OrderCommand::Status(StatusArguments { order_ids, follow, caller, format }) => {
-            let network = caller.network.load_network()?;
+            let network = caller.load_network()?;
             let client = network.connect_as_member(&caller.member).await?;
             let events = follow.then(|| client.subscribe_events(false));
             let mut tracker =
@@ -172,8 +178,11 @@ pub async fn run_command(command: OrderCommand) -> Result<ExitCode> {
             tracker.finish(events, &network.load_market()?, format, has_failed).await
         }
         OrderCommand::Cancel(CancelArguments { order_ids, no_wait, caller, format }) => {
-            let network = caller.network.load_network()?;
+            let network = caller.load_network()?;
             let client = network.connect_as_member(&caller.member).await?;
+            if !no_wait {
+                super::require_read_scope(&client, &caller.member).await?;
+            }
             let events = (!no_wait).then(|| client.subscribe_events(false));
             let cancel_order = async |order_id: String| {
                 let report =
@@ -223,9 +232,14 @@ fn parse_order(
     let names: Vec<_> = arguments.dealers.iter().map(String::as_str).collect();
     let dealers =
         select_dealers(market, member, &names).map_err(|reason| InvalidArgument::new("--dealer", reason))?;
+    let mode = arguments
+        .mode
+        .with_tenor(arguments.tenor)
+        .map_err(|reason| InvalidArgument::new("--tenor", reason))?;
     Ok(NewOrder {
+        settlement_date: arguments.settlement_date,
         lifetime_ms: arguments.lifetime_ms,
-        ..create_order(arguments.id.clone(), vec![line], dealers, arguments.mode)
+        ..create_order(arguments.id.clone(), vec![line], dealers, mode)
     })
 }
 
@@ -246,7 +260,7 @@ async fn submit_orders(
     file_summary: Option<&TableSummary>,
     parse_orders: impl Fn(&Configuration, &Market, &MemberId, &dyn Fn(&str) -> bool) -> Result<Vec<NewOrder>>,
 ) -> Result<ExitCode> {
-    let (network, member) = (options.caller.network.load_network()?, &options.caller.member);
+    let (network, member) = (options.caller.load_network()?, &options.caller.member);
     network.get_member(member)?;
     let market = network.load_market()?;
     let parse_orders =
@@ -274,6 +288,9 @@ async fn submit_orders(
     }
     if orders.len() > 1 {
         check_orders(&client, member, &orders).await?;
+    }
+    if !options.no_wait {
+        super::require_read_scope(&client, member).await.context("no order was submitted")?;
     }
     let events = (!options.no_wait).then(|| client.subscribe_events(false));
     // `GatewayClient::submit_order` would resubmit an order that the gateway loses, even after its cancellation or deadline.

@@ -1,14 +1,14 @@
 //! `vireo statement`: the end-of-day files of one account, from its viewing key and the ledger.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use vireo_gateway::api::MAX_NULLIFIERS_PER_CALL;
-use vireo_market::Market;
-use vireo_protocol::{ChangeAction, Party};
+use vireo_gateway::api::{MAX_NULLIFIERS_PER_CALL, MIN_SNAPSHOT_INTERVAL, WalletSnapshot};
+use vireo_market::{Date, Market};
+use vireo_protocol::{ChangeAction, Stream};
 use vireo_reports::{
-    BlockTime, Checkpoint, OrderIds, Statement, StatementBuilder, StatementError, Viewer,
+    BlockTime, Checkpoint, DateSearch, OrderIds, Statement, StatementBuilder, StatementError, Viewer,
     create_balance_table, format_time, get_account_name, write_statement_files,
 };
 
@@ -18,17 +18,32 @@ use crate::{
     output::{InvalidArgument, OutputFormat, print_json, print_text},
 };
 
+/// A gateway that does not answer within this time is not asked for its stored wallet.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Default, clap::Args)]
 pub struct Period {
+    /// Cover the blocks of this date in the market's time zone. A date that has not ended also needs --height
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "after_height")]
+    date: Option<Date>,
     /// Start after this ledger height, such as the closing height of the previous statement
     #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
     after_height: u64,
-    /// Start after the statement that saved this file, without reading the account's earlier receipts
+    /// Start after the statement that saved this file, or with --date from its balances, without the gateway
     #[arg(long, value_name = "FILE", conflicts_with = "after_height")]
     after_checkpoint: Option<PathBuf>,
     /// End at this ledger height [default: the latest]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     height: Option<u64>,
+    /// Whether the period is empty, and only the ledger is read.
+    #[arg(skip)]
+    is_balance_only: bool,
+}
+
+impl Period {
+    pub fn for_latest_balances() -> Self {
+        Self { is_balance_only: true, ..Self::default() }
+    }
 }
 
 #[derive(clap::Args)]
@@ -36,7 +51,7 @@ pub struct OrderSources {
     /// Show the ids of the orders in this CSV file's order_id column. The ledger holds only their keyed hashes
     #[arg(long = "orders", value_name = "FILE")]
     paths: Vec<PathBuf>,
-    /// Also ask the member's gateway for the ids of its recent orders
+    /// Also ask the member's gateway for the ids of its orders
     #[arg(long)]
     gateway_orders: bool,
 }
@@ -60,10 +75,7 @@ impl OrderSources {
             let client = network.connect_as_member(member).await?;
             retry_call(async || client.get_stream_head(member.clone(), statement.closing.height).await)
                 .await?;
-            let orders = statement.trades.iter().filter(|trade| trade.party == Party::Client);
-            for nullifiers in
-                orders.map(|trade| trade.nullifier).collect::<Vec<_>>().chunks(MAX_NULLIFIERS_PER_CALL)
-            {
+            for nullifiers in statement.list_order_nullifiers().chunks(MAX_NULLIFIERS_PER_CALL) {
                 order_ids.extend(
                     retry_call(async || client.list_order_ids(member.clone(), nullifiers.to_vec()).await)
                         .await?,
@@ -125,24 +137,35 @@ async fn read_period<'a>(
 ) -> Result<(StatementBuilder<'a>, bool)> {
     let read_checkpoint = |path| Checkpoint::read_file(path, network.configuration.get_network_id());
     let checkpoint = period.after_checkpoint.as_deref().map(read_checkpoint).transpose()?;
-    let (opening_option, opening_height) = match &checkpoint {
-        Some(checkpoint) => ("--after-checkpoint", checkpoint.get_block().height),
-        None => ("--after-height", period.after_height),
-    };
     let mut ledger = network.connect_as_viewer(viewer).await?;
     let latest = ledger.read_latest_header().await?;
-    let closing_height = period.height.unwrap_or(latest.height);
-    for (name, height, max_height, bound) in [
-        ("--height", closing_height, latest.height, "the ledger's height"),
-        (opening_option, opening_height, closing_height, "the closing height"),
-    ] {
-        if height > max_height {
-            return Err(InvalidArgument::new(
-                name,
-                format!("height {height} is above {bound}, {max_height}"),
-            )
-            .into());
+    let check_height = |name, height, max_height, bound| match height > max_height {
+        true => Err(InvalidArgument::new(name, format!("height {height} is above {bound}, {max_height}"))),
+        false => Ok(()),
+    };
+    let (mut opening_height, mut closing_height) =
+        (period.after_height, period.height.unwrap_or(latest.height));
+    check_height("--height", closing_height, latest.height, "the ledger's height")?;
+    if let Some(date) = period.date {
+        let mut search = DateSearch::new(date, period.height, latest.height);
+        while let Some(height) = search.find_next_height() {
+            let header = ledger.read_header(height).await?;
+            search.record_date(market.get_block_date(header.wall_time_ms, header.ledger_time_ms));
         }
+        (opening_height, closing_height) =
+            search.finish().map_err(|error| InvalidArgument::new("--date", error.to_string()))?;
+    } else if period.is_balance_only {
+        opening_height = closing_height;
+    }
+    match checkpoint.as_ref().map(|checkpoint| checkpoint.get_block().height) {
+        Some(height) if period.date.is_some() => {
+            check_height("--after-checkpoint", height, opening_height, "the last before the date")?
+        }
+        Some(height) => {
+            check_height("--after-checkpoint", height, closing_height, "the closing height")?;
+            opening_height = height;
+        }
+        None => check_height("--after-height", opening_height, closing_height, "the closing height")?,
     }
     let mut read_wall_time_ms = async |height| match height == latest.height {
         true => anyhow::Ok(latest.wall_time_ms),
@@ -150,22 +173,25 @@ async fn read_period<'a>(
     };
     let closing =
         BlockTime { height: closing_height, wall_time_ms: read_wall_time_ms(closing_height).await? };
-    let mut builder = match checkpoint {
-        Some(checkpoint) => StatementBuilder::from_checkpoint(viewer, market, checkpoint, closing)?,
-        None => {
-            // Genesis has no time of its own, so a statement that starts there has that of the first block.
-            let opening = BlockTime {
-                height: opening_height,
-                wall_time_ms: read_wall_time_ms(opening_height.max(1)).await?,
-            };
-            StatementBuilder::new(viewer, market, opening, closing)?
-        }
-    };
+    // Genesis has no time of its own, so a statement that starts there has that of the first block.
+    let opening =
+        BlockTime { height: opening_height, wall_time_ms: read_wall_time_ms(opening_height.max(1)).await? };
+    let mut builder = StatementBuilder::new(viewer, market, opening, closing)?;
+    if let Some(checkpoint) = checkpoint {
+        builder = builder.with_checkpoint(checkpoint)?;
+    } else if opening_height > 0
+        && !period.is_balance_only
+        && ledger.read_record_count(Stream::Account(viewer.account), 0).await? >= MIN_SNAPSHOT_INTERVAL
+        && let Some(snapshot) = read_wallet_snapshot(network, market, viewer, opening_height).await
+    {
+        builder = builder.with_wallet(snapshot.wallet, snapshot.first_sequence);
+    }
     let (first_sequence, configuration) = (builder.get_next_sequence(), ledger.get_configuration().clone());
     ledger
         .visit_receipts(viewer.account, first_sequence, closing_height, |withheld_count, receipts| {
             (0..withheld_count).for_each(|_| builder.skip_record());
-            Ok(builder.apply_receipts(receipts)?)
+            builder.apply_receipts(receipts)?;
+            Ok(ControlFlow::Continue(()))
         })
         .await?;
     let updates = configuration.list_changes().iter().filter(|certified| {
@@ -173,6 +199,27 @@ async fn read_period<'a>(
             && matches!(certified.get_change().action, ChangeAction::ChangeMarket { .. })
     });
     Ok((builder, updates.count() > market.history.updates.len()))
+}
+
+/// Returns `None` unless this directory has the member's API key, and its gateway has a snapshot and answers.
+async fn read_wallet_snapshot(
+    network: &NetworkFiles,
+    market: &Market,
+    viewer: &Viewer,
+    max_height: u64,
+) -> Option<WalletSnapshot> {
+    let member = &market.get_member_by_account(&viewer.account)?.id;
+    let client = network.connect_as_member(member).await.ok()?.with_call_timeout(GATEWAY_TIMEOUT);
+    let read_snapshot = async {
+        client.get_stream_head(member.clone(), max_height).await?;
+        client.read_wallet_snapshot(member.clone(), max_height).await
+    };
+    read_snapshot.await.unwrap_or_else(|error| {
+        vireo_commands::print_diagnostic!(
+            "warning: reading the account's whole history, since its gateway gave no balances: {error}"
+        );
+        None
+    })
 }
 
 /// Fails if a missing market update may explain a part of the statement, and warns of anything else that is unknown.
@@ -193,6 +240,7 @@ fn finish_statement(builder: StatementBuilder, market: &Market, is_market_behind
     let unpriced_count = lines.filter(|line| line.pricing.is_none()).count();
     let mut accounts = (statement.trades.iter().map(|trade| trade.counterparty))
         .chain(statement.movements.iter().map(|movement| movement.counterparty))
+        .chain(statement.obligations.iter().map(|obligation| obligation.counterparty))
         .chain([statement.account]);
     let is_named = |account| {
         market.get_member_by_account(&account).is_some()

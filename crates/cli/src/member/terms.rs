@@ -1,13 +1,46 @@
 //! Resolves the names and amounts that a user types against the market file.
 
-use vireo_gateway::api::MAX_ID_BYTES;
-use vireo_market::{Asset, Instrument, LookupError, Market, Member, MemberId, MemberRole, parse_amount};
+use vireo_gateway::api::{MAX_ID_BYTES, OrderMode};
+use vireo_market::{
+    Asset, Instrument, LookupError, Market, Member, MemberId, MemberRole, Tenor, parse_amount,
+};
 use vireo_protocol::limits::MAX_QUOTES_PER_ORDER;
-use vireo_tables::normalize_id;
+use vireo_tables::{Keyword, normalize_id};
 
 use crate::output::InvalidArgument;
 
 const ISIN_LENGTH: usize = 12;
+
+/// An order's mode without its tenor.
+#[derive(Clone, Copy)]
+pub enum ModeName {
+    Optimistic,
+    Proven,
+    Netted,
+}
+
+impl Keyword for ModeName {
+    const ALL: &[Self] = &[Self::Optimistic, Self::Proven, Self::Netted];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Optimistic => "optimistic",
+            Self::Proven => "proven",
+            Self::Netted => "netted",
+        }
+    }
+}
+
+impl ModeName {
+    pub fn with_tenor(self, tenor: Option<Tenor>) -> Result<OrderMode, &'static str> {
+        match (self, tenor) {
+            (Self::Netted, tenor) => Ok(OrderMode::Netted(tenor)),
+            (_, Some(_)) => Err("a tenor requires the mode netted"),
+            (Self::Optimistic, None) => Ok(OrderMode::Optimistic),
+            (Self::Proven, None) => Ok(OrderMode::Proven),
+        }
+    }
+}
 
 /// Returns the only one of `items` whose name differs from `text` at most in letter case, or in the slash of a currency pair.
 fn find_ignoring_case<'a, T>(items: &'a [T], text: &str, get_name: impl Fn(&T) -> &str) -> Option<&'a T> {

@@ -65,7 +65,7 @@ async fn challenge_claims(
 ) -> Result<()> {
     claims.sort_unstable();
     claims.dedup();
-    let client = caller.network.load_network()?.connect_as_operator(&caller.member).await?;
+    let client = caller.load_network()?.connect_as_operator(&caller.member).await?;
     retry_call(async || client.challenge_claims(claims.clone()).await).await.context(
         "the ledger did not store the challenges, which need a pending claim and a funded bond account",
     )?;

@@ -20,7 +20,7 @@ pub struct VenuesArguments {
 
 pub async fn run_command(VenuesArguments { set, clear, caller }: VenuesArguments) -> Result<()> {
     let member = &caller.member;
-    let client = caller.network.load_network()?.connect_as_member(member).await?;
+    let client = caller.load_network()?.connect_as_member(member).await?;
     let venues = if clear || !set.is_empty() {
         retry_call(async || client.set_venues(member.clone(), set.clone()).await).await?
     } else {

@@ -8,7 +8,8 @@ use vireo_gateway::api::{ErrorCode, NewPayment, PaymentAction};
 use vireo_market::Market;
 use vireo_protocol::Event;
 use vireo_reports::{
-    AssetFormat, OrderIds, Viewer, create_balance_table, create_blotter_table, get_account_name,
+    AssetFormat, OrderIds, Viewer, create_balance_table, create_blotter_table, create_obligation_table,
+    get_account_name,
     table::{
         Column::{Decimal, Integer, Text},
         Table,
@@ -29,7 +30,7 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum WalletCommand {
-    /// Show what is available, reserved for orders and quotes, and held by pending claims
+    /// Show what is available, reserved for orders and quotes, and in escrow for pending claims and tendered obligations
     Balances(BalancesArguments),
     /// Pay another member, and wait until the payment is final
     Transfer(TransferArguments),
@@ -117,12 +118,12 @@ pub async fn run_command(command: WalletCommand) -> Result<()> {
         WalletCommand::Restore(arguments) => restore_wallet(arguments).await,
         WalletCommand::ExportSeed(ExportArguments { output, caller }) => {
             check_absent(&output)?;
-            write_key_file(&output, &caller.network.load_network()?.read_member_seed(&caller.member)?)?;
+            write_key_file(&output, &caller.load_network()?.read_member_seed(&caller.member)?)?;
             print_text(&format!("Wrote the seed of {} to {}", caller.member, output.display()))
         }
         WalletCommand::ExportViewingKey(ExportArguments { output, caller }) => {
             check_absent(&output)?;
-            Viewer::from_seed(&caller.network.load_network()?.read_member_seed(&caller.member)?)
+            Viewer::from_seed(&caller.load_network()?.read_member_seed(&caller.member)?)
                 .write_file(&output)?;
             print_text(&format!("Wrote the viewing key of {} to {}", caller.member, output.display()))
         }
@@ -130,7 +131,7 @@ pub async fn run_command(command: WalletCommand) -> Result<()> {
 }
 
 async fn print_balances(BalancesArguments { min_height, caller, format }: BalancesArguments) -> Result<()> {
-    let network = caller.network.load_network()?;
+    let network = caller.load_network()?;
     let (market, client) = (network.load_market()?, network.connect_as_member(&caller.member).await?);
     let min_height = match min_height {
         Some(min_height) => min_height,
@@ -171,7 +172,7 @@ async fn submit_payment(
     PaymentArguments { id, amount, reference, caller, format }: PaymentArguments,
     create_action: impl FnOnce(&Market, u64) -> Result<PaymentAction>,
 ) -> Result<()> {
-    let network = caller.network.load_network()?;
+    let network = caller.load_network()?;
     let market = network.load_market()?;
     let (asset, amount) = amount.parse_amount(&market)?;
     let payment =
@@ -208,8 +209,7 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
             seed_file.display()
         );
     }
-    let mut statement = read_statement(&network, &market, &viewer, &Period::default()).await?;
-    statement.trades.retain(|trade| trade.state.get_final_block().is_none());
+    let mut statement = read_statement(&network, &market, &viewer, &Period::for_latest_balances()).await?;
     statement.holdings.retain(|_, holding| holding.closing + holding.incoming > 0);
 
     let (account, height, order_ids) =
@@ -223,17 +223,23 @@ async fn restore_wallet(RestoreArguments { seed_file, network, format }: Restore
         "closing_height",
     ]);
     let claims = create_blotter_table(&viewer.account, &statement.trades, &market, &order_ids)?;
+    let obligations = create_obligation_table(&statement, &market, &order_ids)?;
     if format.json {
         return print_json(&json!({
-            "account": account,
-            "height": height,
-            "balances": balances.into_json_rows(),
-            "pending_claims": claims.into_json_rows(),
-            "unreadable_note_count": statement.unreadable_note_count,
-        }));
+                   "account": account,
+                   "height": height,
+                   "balances": balances.into_json_rows(),
+                   "pending_claims": claims.into_json_rows(),
+        "open_obligations": obligations.into_json_rows(),
+                   "unreadable_note_count": statement.unreadable_note_count,
+               }));
     }
     print_text(&format!("Restored {account} at height {height}\n"))?;
     format.print_table(balances, &[])?;
+    if !statement.obligations.is_empty() {
+        print_text(&format!("\nOpen obligations: {}", statement.obligations.len()))?;
+        format.print_table(obligations, &["order_id", "reference", "final_height"])?;
+    }
     print_text(&format!("\nPending claims: {}", statement.trades.len()))?;
     if statement.trades.is_empty() { Ok(()) } else { format.print_table(claims, &BLOTTER_DETAIL_COLUMNS) }
 }

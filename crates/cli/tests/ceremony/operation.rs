@@ -31,7 +31,7 @@ pub(crate) fn copy_files(sender: &Firm, recipient: &Firm, relative_paths: &[&str
 }
 
 /// Returns the body of a successful response.
-fn fetch_text(url: &str, token: &str) -> Option<String> {
+pub(crate) fn fetch_text(url: &str, token: &str) -> Option<String> {
     let output = Command::new("curl")
         .args(["--silent", "--fail", "--noproxy", "*", "--oauth2-bearer", token, url])
         .output()
@@ -113,6 +113,12 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
     settle_a_trade(client, &firms[8], &firms[9]);
     let gateway = Endpoints::load(&client.directory).unwrap().gateways.remove(0);
     fetch_text(&format!("{}/v1/orders/A1", gateway.rest_url), gateway.token.expose_text()).unwrap();
+    let (member, fix_token) = (&gateway.member_id, gateway.fix_token.unwrap());
+    let token = client.run_command(&format!("user create security --scopes admin --member {member}"));
+    let fetch_path = |path, token| fetch_text(&format!("{}/v1/{path}", gateway.rest_url), token);
+    assert!(fetch_path("orders/A1", fix_token.expose_text()).is_some());
+    assert!(fetch_path("audit-log", fix_token.expose_text()).is_none());
+    assert!(fetch_path("audit-log", token.trim()).unwrap().contains("create_user"));
 }
 
 #[test]
@@ -176,9 +182,10 @@ fn serve_the_commands_of_a_firm_that_joined_after_genesis() {
     ] {
         joiner.run_command(arguments);
     }
-    for firm in [&joiner, operator] {
+    // Only a gateway's own firm sees its replicas.
+    for (firm, row) in [(&joiner, "\nlate.0 "), (operator, "\nlate ")] {
         let status = firm.run_command("network status --directory .");
-        assert!(status.contains("\nlate ") && status.ends_with("35 of 35 nodes are ready\n"), "{status}");
+        assert!(status.contains(row) && status.ends_with("35 of 35 nodes are ready\n"), "{status}");
     }
 
     // Python's `Client.from_network` reads these fields.

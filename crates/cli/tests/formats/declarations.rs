@@ -134,9 +134,8 @@ fn list_items() -> Vec<(String, Item)> {
     items
 }
 
-#[test]
-fn keep_the_declaration_of_every_serialized_type() {
-    let items = list_items();
+/// Describes the encoded ones of `items`, the definitions that they use, and the constants with `identifier_suffixes`.
+fn describe_items(items: &[(String, Item)], identifier_suffixes: &[&str]) -> String {
     let mut entries: BTreeSet<_> = items
         .iter()
         .filter_map(|(crate_name, item)| Some((crate_name, format_encoded_item(item)?)))
@@ -149,7 +148,7 @@ fn keep_the_declaration_of_every_serialized_type() {
         let new_entries: Vec<_> = (items.iter())
             .filter_map(|(crate_name, item)| {
                 let Definition { name, is_public, text } = parse_definition(item)?;
-                let is_identifier = IDENTIFIER_SUFFIXES.iter().any(|suffix| name.ends_with(suffix));
+                let is_identifier = identifier_suffixes.iter().any(|suffix| name.ends_with(suffix));
                 let is_used =
                     uses.iter().any(|&(word, user)| word == name && (is_public || user == crate_name));
                 (is_identifier || is_used).then_some((crate_name, text))
@@ -161,7 +160,24 @@ fn keep_the_declaration_of_every_serialized_type() {
         }
         entries.extend(new_entries);
     }
-    let snapshot: String =
-        entries.iter().map(|(crate_name, text)| format!("{crate_name}: {text}\n")).collect();
-    expect_file!["declarations.txt"].assert_eq(&snapshot);
+    entries.iter().map(|(crate_name, text)| format!("{crate_name}: {text}\n")).collect()
+}
+
+/// Describes the types that derive their borsh encoding, and the wire version. Other versions may rise.
+pub fn describe_binary_formats() -> String {
+    let derives_borsh = |attribute: &Attribute| {
+        attribute.path().is_ident("derive") && format_tokens(attribute).contains("Borsh")
+    };
+    let mut items = list_items();
+    items.retain(|(_, item)| match item {
+        Item::Struct(item) => item.attrs.iter().any(derives_borsh),
+        Item::Enum(item) => item.attrs.iter().any(derives_borsh),
+        item => !matches!(item, Item::Impl(_)),
+    });
+    describe_items(&items, &["ALPN_PROTOCOL"])
+}
+
+#[test]
+fn keep_the_declaration_of_every_serialized_type() {
+    expect_file!["declarations.txt"].assert_eq(&describe_items(&list_items(), &IDENTIFIER_SUFFIXES));
 }

@@ -31,7 +31,7 @@ use vireo_store::{Store, StoreOptions};
 use walkdir::WalkDir;
 
 use crate::support::{
-    KillOnDrop, TIMEOUT, TestDirectory, TestNetwork, ledger::Ledger, signer::Signer, wait_until,
+    KillOnDrop, StopOnDrop, TIMEOUT, TestDirectory, TestNetwork, ledger::Ledger, signer::Signer, wait_until,
 };
 
 const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network.tar.zst");
@@ -44,21 +44,21 @@ pub const GENESIS: &str = "--genesis net/genesis.json";
 const ISSUER_CONFIG: &str = "--config net/nodes/issuer-0/config.toml";
 
 /// Returns the order's row.
-pub fn submit_order(test: &TestNetwork, order_id: &str, options: &str) -> Value {
+pub fn submit_order(test: &TestDirectory, order_id: &str, options: &str) -> Value {
     let [first, second] = DEALERS;
     let terms = format!("--instrument {BOND} --side buy --quantity 1000 --dealer {first} --dealer {second}");
     test.read_json(&format!("order submit --id {order_id} {terms} {options}"), 0)[0].take()
 }
 
-pub fn read_order(test: &TestNetwork, order_id: &str) -> Value {
+pub fn read_order(test: &TestDirectory, order_id: &str) -> Value {
     test.read_json(&format!("order status {order_id}"), 0)[0].take()
 }
 
-pub fn deposit_cash(test: &TestNetwork) {
+pub fn deposit_cash(test: &TestDirectory) {
     test.run_vireo(&format!("issuer deposit --id cash --to {CLIENT} --asset USD --amount 10000"));
 }
 
-pub fn transfer_cash(test: &TestNetwork) {
+pub fn transfer_cash(test: &TestDirectory) {
     test.run_vireo("wallet transfer --id transfer --to client-2 --asset USD --amount 100");
 }
 
@@ -188,10 +188,13 @@ pub fn write_fixture(directory: &Path, fixture_file: &str) {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
-/// If `VIREO_47127F6` or `VIREO_FABC5773` names that commit's executable, it replaces that commit's fixture instead.
+/// If `VIREO_5B38156`, `VIREO_47127F6` or `VIREO_FABC5773` names that commit's executable, it replaces that commit's fixture instead.
 #[test]
 #[ignore = "replaces the fixture"]
 fn regenerate_the_stored_network() {
+    if let Some(executable) = std::env::var_os("VIREO_5B38156") {
+        return crate::stored_network_5b38156::regenerate_fixture(executable.into());
+    }
     if let Some(executable) = std::env::var_os("VIREO_47127F6") {
         return crate::stored_network_47127f6::regenerate_fixture(executable.into());
     }
@@ -430,19 +433,10 @@ fn open_the_stored_network_and_continue_trading() {
     test.network.check_processes().unwrap();
 }
 
-/// Stops the detached nodes, also if the test fails.
-struct DetachedNetwork(TestDirectory);
-
-impl Drop for DetachedNetwork {
-    fn drop(&mut self) {
-        drop(self.0.create_command("network down --directory net").output());
-    }
-}
-
 #[test]
 fn adopt_the_latest_rules_at_network_up_only_with_the_operators_keys() {
-    let network = DetachedNetwork(unpack_fixture(FIXTURE_FILE));
-    let directory = &network.0;
+    let directory = &unpack_fixture(FIXTURE_FILE);
+    let _guard = StopOnDrop(directory);
     let order = format!("order submit --id new --instrument {BOND} --side buy --quantity 1000 --limit 101");
     let key_files = (2..5).map(|index| format!("operator-{index}.key"));
     let move_keys = |source: &str, target: &str| {

@@ -2,7 +2,14 @@
 //!
 //! `network-47127f6.tar.zst` holds the keys of that network. They protect nothing.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
 
 use serde_json::{Value, json};
 use vireo_harness::network::Layout;
@@ -10,7 +17,7 @@ use vireo_harness::network::Layout;
 use crate::{
     http::call_api,
     stored_network::*,
-    support::{TestDirectory, TestNetwork, wait_until},
+    support::{KillOnDrop, TestDirectory, TestNetwork, wait_until},
 };
 
 const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/network-47127f6.tar.zst");
@@ -20,10 +27,13 @@ pub const DEALER_GATEWAY: &str = "gateway-dealer-0";
 pub const CLIENT_GATEWAY: &str = "net/nodes/gateway-client-0";
 
 #[track_caller]
-pub fn call_gateway(test: &TestNetwork, member: &str, method: &str, path: &str, body: &str) -> Value {
-    let gateways = &test.network.get_endpoints().gateways;
-    let gateway = gateways.iter().find(|gateway| gateway.member_id.as_str() == member).unwrap();
-    let (status, body) = call_api(method, &format!("{}{path}", gateway.rest_url), &gateway.token, body);
+pub fn call_gateway(test: &TestDirectory, member: &str, method: &str, path: &str, body: &str) -> Value {
+    let endpoints: Value = serde_json::from_str(&test.read_file("net/endpoints.json")).unwrap();
+    let gateways = endpoints["gateways"].as_array().unwrap();
+    let gateway = gateways.iter().find(|gateway| gateway["member_id"] == member).unwrap();
+    let url = format!("{}{path}", gateway["rest_url"].as_str().unwrap());
+    let (status, body) =
+        call_api(method, &url, &serde_json::from_value(gateway["token"].clone()).unwrap(), body);
     assert_eq!(status, 200, "{path}: {body}");
     body
 }
@@ -61,12 +71,12 @@ pub fn pay_half_of_coupon(test: &TestNetwork, date: &str, amount: &str) {
     test.run_vireo(&format!("wallet balances --member {}", DEALERS[0]));
 }
 
-pub fn submit_failing_order(test: &TestNetwork) -> Value {
+pub fn submit_failing_order(test: &TestDirectory) -> Value {
     let terms = format!("--instrument {BOND} --side buy --quantity 1000 --limit 90 --dealer {}", DEALERS[0]);
     test.read_json(&format!("order submit --id failed {terms}"), 1)[0].take()
 }
 
-fn list_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
+fn list_events(test: &TestDirectory, cursor: &str) -> Vec<Value> {
     let page = call_gateway(test, CLIENT, "GET", &format!("/v1/events?cursor={cursor}"), "");
     let mut events = page["items"].as_array().unwrap().clone();
     if !events.is_empty() {
@@ -76,7 +86,7 @@ fn list_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
 }
 
 /// Returns the type, order id and status of each of the client's events after `cursor` that ends an order.
-pub fn list_final_events(test: &TestNetwork, cursor: &str) -> Vec<Value> {
+pub fn list_final_events(test: &TestDirectory, cursor: &str) -> Vec<Value> {
     let events = list_events(test, cursor).into_iter().filter(|event| event["is_final"] == true);
     events.map(|event| json!([event["type"], event["order_id"], event["status"]])).collect()
 }
@@ -135,17 +145,22 @@ pub fn regenerate_fixture(executable: PathBuf) {
     write_release_fixture(executable, FIXTURE_FILE, pay_corrected_coupon);
 }
 
-pub fn write_release_fixture(executable: PathBuf, fixture_file: &str, pay_coupon: fn(&TestNetwork)) {
+/// Creates a stopped sandbox without data, which can start backdated and without the sandbox's thousands of notes.
+pub fn create_empty_sandbox(executable: PathBuf) -> TestDirectory {
     let directory = TestDirectory::for_member(CLIENT).with_executable(executable);
     directory.run_vireo("network up --directory net --sandbox --profile 1x1x1");
     directory.run_vireo("network down --directory net");
-    // The network starts again from its genesis, backdated and without the sandbox's thousands of notes.
     for node in fs::read_dir(directory.get_path("net/nodes")).unwrap() {
         let data_directory = node.unwrap().path().join("data");
         if data_directory.exists() {
             fs::remove_dir_all(data_directory).unwrap();
         }
     }
+    directory
+}
+
+pub fn write_release_fixture(executable: PathBuf, fixture_file: &str, pay_coupon: fn(&TestNetwork)) {
+    let directory = create_empty_sandbox(executable);
     let (layout, scratch_directory) =
         (Layout::new(&directory.get_path("net")).unwrap(), tempfile::tempdir().unwrap());
     let settlement_nodes = start_backdated_nodes(&directory, &layout, scratch_directory.path());
@@ -250,6 +265,69 @@ pub fn check_adoption(test: &TestNetwork) {
     wait_until(|| read_order(test, "straddling")["status"] == "settled");
     test.run_vireo("history archive --output archive");
     assert_eq!(test.read_json(&format!("audit archive {GENESIS}"), 0)["trade_count"], 7);
+}
+
+/// Returns the size and modification time of each file below `directory`.
+fn list_file_versions(directory: &Path) -> BTreeSet<(PathBuf, u64, Option<SystemTime>)> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let list_versions = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_file() => {
+            [(entry.path(), metadata.len(), metadata.modified().ok())].into()
+        }
+        _ => list_file_versions(&entry.path()),
+    };
+    entries.flat_map(list_versions).collect()
+}
+
+/// Starts the replicas of gateway `name` without the network, and kills them once their files have changed `change_count`
+/// times, or have not changed for `timeout`. Returns the number of changes.
+fn crash_gateway(layout: &Layout, name: &str, change_count: usize, timeout: Duration) -> usize {
+    let names = layout.list_processes(name);
+    let list_versions = || {
+        let directories = names.iter().map(|name| layout.get_node_directory(name).join("data"));
+        BTreeSet::from_iter(directories.flat_map(|directory| list_file_versions(&directory)))
+    };
+    let spawn_replica = |name: &String| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_vireo"));
+        KillOnDrop(command.args(["node", "--config"]).arg(layout.get_config_file(name)).spawn().unwrap())
+    };
+    let mut versions = list_versions();
+    let _processes = Vec::from_iter(names.iter().map(spawn_replica));
+    let wait_for_change = |_: &usize| {
+        let started_at = Instant::now();
+        while started_at.elapsed() < timeout {
+            let previous_versions = std::mem::replace(&mut versions, list_versions());
+            if versions != previous_versions {
+                return true;
+            }
+            thread::sleep(Duration::from_micros(200));
+        }
+        false
+    };
+    (0..change_count).take_while(wait_for_change).count()
+}
+
+/// Starts the network after both gateways have crashed at several points of their migration.
+pub fn start_after_gateway_crashes(directory: TestDirectory) -> TestNetwork {
+    directory.start_network_with(|network| {
+        for name in ["gateway-client-0", DEALER_GATEWAY] {
+            assert_eq!(crash_gateway(network.get_layout(), name, 1, Duration::from_secs(120)), 1);
+            for change_count in [1, 2, 3, 5, 8, 13, 21, 34] {
+                crash_gateway(network.get_layout(), name, change_count, Duration::from_secs(3));
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn migrate_the_gateways_of_47127f6_after_crashes() {
+    let test = start_after_gateway_crashes(unpack_fixture(FIXTURE_FILE));
+
+    check_stored_answers(&test);
+    assert_eq!(log_on_to_fix(&test, 2), 2);
+    check_continued_trading(&test, "60.00", EXPECTED_CASH);
+    check_continued_events(&test);
 }
 
 #[test]

@@ -38,6 +38,16 @@ fn open_the_network_of_fabc5773_and_continue_trading() {
 }
 
 #[test]
+fn migrate_the_gateways_of_fabc5773_after_crashes() {
+    let test = start_after_gateway_crashes(unpack_fixture(FIXTURE_FILE));
+
+    check_stored_answers(&test);
+    assert_eq!(log_on_to_fix(&test, 2), 2);
+    check_continued_trading(&test, EXPECTED_COUPON_TOTAL, EXPECTED_CASH);
+    check_continued_events(&test);
+}
+
+#[test]
 fn restore_a_gateway_backup_of_fabc5773_and_continue_trading() {
     let directory = unpack_fixture(FIXTURE_FILE);
     fs::remove_dir_all(directory.get_path(&format!("{CLIENT_GATEWAY}/data"))).unwrap();

@@ -14,7 +14,7 @@ use vireo_harness::network::Network;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn get_metrics_url<'a>(network: &'a Network, name: &str) -> Result<&'a str> {
-    network.get_endpoints().get_node(name)?.metrics_url.as_deref().context("the node has no metrics_url")
+    network.get_endpoints().select_processes(name)?[0].metrics_url.context("the node has no metrics_url")
 }
 
 pub fn create_console_url(network: &Network, api_path: &str) -> Result<String> {

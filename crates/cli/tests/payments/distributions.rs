@@ -10,12 +10,12 @@ use crate::{
 };
 
 /// It pays 1.5% each quarter, and 0.5% for its last period of one month.
-const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,penultimate_coupon_date\n\
+pub const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,penultimate_coupon_date\n\
                            NOTE,bond,USD,,6,4,30/360-US,2026-01-20,2027-02-20,2027-01-20\n";
-const DEALER_GATEWAY: &str = "gateway-dealer-0";
+pub const DEALER_GATEWAY: &str = "gateway-dealer-0";
 
 impl TestNetwork {
-    fn apply_change(&self, proposal: &str) {
+    pub fn apply_change(&self, proposal: &str) {
         self.run_vireo(&format!("change propose --output change.json {proposal}"));
         for index in 0..3 {
             self.run_vireo(&format!(
@@ -27,7 +27,7 @@ impl TestNetwork {
     }
 
     /// Waits until the issuer lists `expected_row`: an id, the paid amount and the unpaid face.
-    fn wait_for_distribution(&self, expected_row: Value) {
+    pub fn wait_for_distribution(&self, expected_row: Value) {
         let read_rows = || self.read_json("issuer distributions --instrument NOTE", 0);
         wait_until(|| {
             select_fields(&read_rows(), ["id", "paid_amount", "unpaid_face"]).contains(&expected_row)
@@ -109,11 +109,7 @@ fn roll_through_a_week_and_record_a_coupon_from_one_signed_schedule() {
         2,
         "expected a time in the next 28 days",
     );
-    test.check_error(
-        &format!("{propose} --daily-at 17:00 --settlement-days 9"),
-        2,
-        "settlement_days of at most 5",
-    );
+    test.check_error(&format!("{propose} --daily-at 17:00 --settlement-days 1"), 2, "--settlement-days");
     test.apply_change("roll-date 2027-01-18");
 
     test.network.kill_node(DEALER_GATEWAY).unwrap();

@@ -1,14 +1,14 @@
 //! Payments and the issuer, on real processes.
 
+mod credit;
 mod custodian;
 mod distributions;
 #[path = "../http/mod.rs"]
 mod http;
 mod recovery;
+mod standby;
 #[path = "../support/mod.rs"]
 mod support;
-
-use std::fs;
 
 use serde_json::Value;
 use vireo_harness::{
@@ -35,9 +35,8 @@ impl TestNetwork {
 
     /// Kills node `name`, deletes its data, runs `prepare`, and starts it again.
     fn replace_data(&self, name: &str, prepare: impl FnOnce()) {
-        let data_directory = self.network.get_layout().get_data_directory(name);
         self.network.kill_node(name).unwrap();
-        fs::remove_dir_all(&data_directory).unwrap();
+        self.delete_data(name);
         prepare();
         self.network.restart_node(name).unwrap();
         self.runtime.block_on(self.network.wait_until_ready()).unwrap();

@@ -31,6 +31,11 @@ impl TestNetwork {
             metrics_listen_address: None,
             console_listen_address: None,
             log_file: None,
+            replica_index: None,
+            replica_addresses: Vec::new(),
+            replica_listen_address: None,
+            shared_rest_address: None,
+            shared_fix_address: None,
             ..original
         };
         let path = format!("net/nodes/{name}/copy.toml");
@@ -149,7 +154,7 @@ fn refuse_a_second_process_on_a_key_and_allow_a_failover() {
     let mut lines = BufReader::new(copy.0.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("caught up with the ledger")));
     test.network.resume_node(GATEWAY).unwrap();
-    wait_until(|| test.read_file(&format!("net/nodes/{GATEWAY}/node.log")).contains(REFUSAL));
+    wait_until(|| test.read_logs(GATEWAY).contains(REFUSAL));
     assert!(copy.0.try_wait().unwrap().is_none());
 
     drop(copy);

@@ -1,6 +1,6 @@
 //! P8 on real processes: planted values appear nowhere in the traffic, files or memory of the settlement nodes,
-//! during challenges too. Nor are they in any node's metrics or log, or in the console's responses. The same scanner
-//! finds them at the decision nodes.
+//! during challenges and net settlement too. Nor are they in any node's metrics or log, or in the console's responses.
+//! The same scanner finds them at the decision nodes.
 #![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
 #[path = "../http/mod.rs"]
@@ -38,7 +38,7 @@ use walkdir::WalkDir;
 
 use self::{
     taps::{Link, Taps},
-    workload::{CLAIM_COUNT, Kind, TRADE_COUNT, list_planted_values, write_workload},
+    workload::{BOOKING_COUNT, CLAIM_COUNT, Kind, TRADE_COUNT, list_planted_values, write_workload},
 };
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
@@ -151,7 +151,9 @@ async fn dump_during_challenges(
     monitored: &mut Exposure,
 ) -> Result<()> {
     let layout = network.get_layout();
-    let is_trade = |event: &Event| matches!(event, Event::ClaimAccepted { .. } | Event::TradeSettled(_));
+    let is_trade = |event: &Event| {
+        matches!(event, Event::ClaimAccepted { .. } | Event::TradeSettled(_) | Event::TradeBooked(_))
+    };
     wait_for_events(layout, TRADE_COUNT, is_trade).await?;
     let venue_nodes = || list_nodes(network, Role::Decision).chain(list_nodes(network, Role::Instruction));
     // A gateway challenges a claim whose decision it lacks, so the venues get time to deliver their decisions.
@@ -207,6 +209,15 @@ fn check_captures(layout: &Layout, settlement: &Exposure) -> Result<()> {
             "a challenged claim is not in: {medium}"
         );
     }
+    let bookings = blocks.iter().flat_map(|(_, records)| records).filter_map(|record| match &record.event {
+        Event::TradeBooked(_) => record.event.find_trade().map(|trade| create_prefix(&trade.nullifier.0)),
+        _ => None,
+    });
+    let bookings = Scanner::new(bookings)?;
+    let found = settlement.find_values(&bookings);
+    for medium in ["rpc", "decompressed ledger", "memory after net settlement"] {
+        assert_eq!(found[medium].len(), BOOKING_COUNT, "a booked trade is not in: {medium}");
+    }
     let block_digests = Scanner::new(blocks.iter().map(|(header, _)| create_prefix(&header.block_digest.0)))?;
     assert_eq!(settlement.find_values(&block_digests)["consensus"].len(), blocks.len());
     Ok(())
@@ -253,6 +264,9 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
         replay_workload(directory),
         dump_during_challenges(&network, &mut settlement, &mut decision, &mut monitored)
     )?;
+    wait_for_events(network.get_layout(), 1, |event| matches!(event, Event::SetSettled(_))).await?;
+    settlement.add_streams("memory after net settlement", [dump_memory(&network, OBSERVED_NODE)?]);
+    network.resume_node(OBSERVED_NODE)?;
     monitoring::add_final_outputs(&network, &mut monitored).await?;
     network.stop()?;
     settlement.add_traffic_and_files(&network, &taps, Role::Settlement)?;

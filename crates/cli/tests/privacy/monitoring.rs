@@ -29,9 +29,15 @@ pub async fn scrape_nodes(
     is_selected: fn(&NodeEndpoint) -> bool,
     exposure: &mut Exposure,
 ) -> Result<()> {
-    for node in network.get_endpoints().nodes.iter().filter(|node| is_selected(node)) {
-        let text = fetch_in_background(get_metrics_url(network, &node.name)?.to_owned()).await?;
-        ensure!(text.contains("vireo_transport_peers"), "{} exports only: {text}", node.name);
+    for process in network.get_endpoints().list_processes().iter().filter(|process| is_selected(process.node))
+    {
+        let text = fetch_in_background(get_metrics_url(network, &process.name)?.to_owned()).await?;
+        let is_standby = text.contains(r#"vireo_replica_state{state="standby"} 1"#);
+        ensure!(
+            is_standby || text.contains("vireo_transport_peers"),
+            "{} exports only: {text}",
+            process.name
+        );
         exposure.add_streams("metrics", [text.into_bytes()]);
     }
     Ok(())
@@ -53,8 +59,8 @@ pub async fn read_overview(network: &Network, exposure: &mut Exposure) -> Result
 /// Adds every node's metrics and log, and the console's pages of every block that has a record, public or not.
 pub async fn add_final_outputs(network: &Network, exposure: &mut Exposure) -> Result<()> {
     scrape_nodes(network, |_| true, exposure).await?;
-    for node in &network.get_endpoints().nodes {
-        exposure.add_streams("logs", [fs::read(network.get_layout().get_log_file(&node.name))?]);
+    for process in network.get_endpoints().list_processes() {
+        exposure.add_streams("logs", [fs::read(network.get_layout().get_log_file(&process.name))?]);
     }
     let poll_disputes = async {
         while fetch_console(network, "overview", exposure).await?["disputes"][0]["kind"] != "claim_defended" {

@@ -136,7 +136,10 @@ impl Taps {
     }
 
     async fn relay_rpc(self: Arc<Self>, inbound: TcpStream, target: PublicKey) -> Result<()> {
-        let outbound = TcpStream::connect(&self.node_addresses.wait().rpc[&target]).await?;
+        // Only the active one of a gateway's replicas listens.
+        let addresses = self.node_addresses.wait().rpc[&target].split(',').map(str::parse);
+        let outbound =
+            TcpStream::connect(&addresses.collect::<Result<Vec<std::net::SocketAddr>, _>>()?[..]).await?;
         [&inbound, &outbound].iter().try_for_each(|socket| socket.set_nodelay(true))?;
         let (dialer, inbound) = TlsIdentity::new(&self.keys[&target])?.accept(inbound).await?;
         // A challenger also dials under a key that nobody knows, for which any other such key can stand.

@@ -77,7 +77,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
     test.create_node("new-gateway", "gateway", ports.start);
     add_member(&test, "new-gateway", "NEW-DEALER", "dealer");
     let token = add_member(&test, &old_client.gateway, "NEW-CLIENT", "client");
-    let _new_gateway = test.spawn_node("new-gateway");
+    let _new_replicas = ["new-gateway", "new-gateway.1", "new-gateway.2"].map(|name| test.spawn_node(name));
     fs::create_dir(path.join("second")).unwrap();
     SECOND_WORKLOAD.iter().for_each(|(name, text)| fs::write(path.join("second").join(name), text).unwrap());
     fs::write(path.join("second/scenario.toml"), SCENARIO.replace("2027-01-29", "2027-02-01")).unwrap();
@@ -113,7 +113,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
 
     // A wiped gateway has only the first market file, and fetches every update from the decision nodes.
     test.network.kill_node(&old_client.gateway).unwrap();
-    fs::remove_dir_all(test.network.get_layout().get_data_directory(&old_client.gateway)).unwrap();
+    test.delete_data(&old_client.gateway);
     test.apply_change("suspend-member NEW-CLIENT");
     test.network.restart_node(&old_client.gateway).unwrap();
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
@@ -140,7 +140,7 @@ fn admit_members_list_an_instrument_and_roll_the_date_under_load() {
     // Commands also read the updates in the nodes' data directories, which a workstation lacks.
     let entries =
         WalkDir::new(path.join("net")).into_iter().filter_entry(|entry| entry.file_name() != "data");
-    for entry in entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file()) {
+    for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_file()) {
         let copy = path.join("workstation").join(entry.path().strip_prefix(path.join("net")).unwrap());
         fs::create_dir_all(copy.parent().unwrap()).unwrap();
         fs::copy(entry.path(), copy).unwrap();

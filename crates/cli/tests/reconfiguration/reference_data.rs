@@ -47,8 +47,8 @@ fn buy_bond(test: &TestNetwork, id_and_options: &str, expected_status: i32) -> V
 }
 
 #[test]
-fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
-    let test = start_sandbox(10_000);
+fn publish_more_prices_than_one_message_of_an_unknown_peer_holds() {
+    let test = start_sandbox(40_000);
     let publish_prices = |rows: &str| {
         fs::write(
             test.get_path("prices.csv"),
@@ -58,12 +58,12 @@ fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
         test.read_json("market publish-prices --prices prices.csv --currencies currencies.csv", 0)
     };
     fs::write(test.get_path("currencies.csv"), "currency,reference_value\nUSD,1\nEUR,1.2\n").unwrap();
-    let rows: String = (0..10_000).map(|index| format!("NOTE-{index},99-16,\n")).collect();
-    assert_eq!(publish_prices(&format!("{rows}{BOND},100,1\n"))["price_count"], 10_001);
+    let rows: String = (0..40_000).map(|index| format!("NOTE-{index},99-16,\n")).collect();
+    assert_eq!(publish_prices(&format!("{rows}{BOND},100,1\n"))["price_count"], 40_001);
     let path = test.network.get_layout().get_data_directory(CLIENT_GATEWAY).join("market-updates.json");
     let wait_for_gateway =
         |text| wait_until(|| fs::read_to_string(&path).is_ok_and(|file| file.contains(text)));
-    wait_for_gateway("NOTE-9999");
+    wait_for_gateway("NOTE-39999");
     assert_eq!(buy_bond(&test, "outside", 1)["status"], "no_trade");
     test.check_error(
         "market publish-prices --prices prices.csv --key net/keys/operator-0.key",
@@ -73,7 +73,7 @@ fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
 
     // A gateway that is down, and loses its disk, fetches the publication that it has missed.
     test.network.kill_node(CLIENT_GATEWAY).unwrap();
-    fs::remove_dir_all(path.parent().unwrap()).unwrap();
+    test.delete_data(CLIENT_GATEWAY);
     publish_prices(&format!("{BOND},100.5,\n"));
     test.network.restart_node(CLIENT_GATEWAY).unwrap();
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
@@ -81,27 +81,36 @@ fn publish_the_prices_of_ten_thousand_instruments_with_one_command() {
     assert_eq!(buy_bond(&test, "inside", 0)["price"], "101.265625");
     let prices = test.read_json("market prices", 0);
     assert_eq!([&prices[2]["collar_percent"], &prices[2]["reference_value"]], ["1", "1.2"]);
-    assert_eq!(prices[10_005]["reference_price"], "99.5");
+    assert_eq!(prices[40_005]["reference_price"], "99.5");
+}
+
+/// Returns whether too few replicas of the client's gateway run for any of them to serve.
+fn has_gateway_stopped(test: &TestNetwork) -> bool {
+    let names = test.list_processes(CLIENT_GATEWAY);
+    let usages = test.network.measure_usage();
+    2 * usages.iter().filter(|usage| names.contains(&usage.name) && usage.process_id.is_some()).count()
+        < names.len()
 }
 
 #[test]
 fn stop_a_gateway_that_cannot_save_a_publication() {
-    let (test, moved_name) = (start_sandbox(0), "moved-data");
-    let layout = test.network.get_layout();
-    let data_directory = layout.get_data_directory(CLIENT_GATEWAY);
+    let test = start_sandbox(0);
+    let data_directories = test.network.list_data_directories(CLIENT_GATEWAY).unwrap();
     // As on a full disk, the open logs still take writes, and no new file can be written.
-    fs::rename(&data_directory, test.get_path(moved_name)).unwrap();
+    data_directories.iter().for_each(|path| fs::rename(path, path.with_extension("moved")).unwrap());
     fs::write(
         test.get_path("prices.csv"),
         format!("instrument_id,reference_price,collar_percent\n{BOND},100,1\n"),
     )
     .unwrap();
     test.run_vireo("market publish-prices --prices prices.csv");
-    wait_until(|| test.network.check_processes().is_err());
-    let log = fs::read_to_string(layout.get_log_file(CLIENT_GATEWAY)).unwrap();
-    assert!(log.contains("cannot save the market"), "{log}");
+    wait_until(|| has_gateway_stopped(&test));
+    let log = test.read_logs(CLIENT_GATEWAY);
+    let is_cause =
+        |line: &str| line.contains("the storage has failed") && line.contains("market-updates.json");
+    assert!(log.lines().any(is_cause), "{log}");
 
-    fs::rename(test.get_path(moved_name), data_directory).unwrap();
+    data_directories.iter().for_each(|path| fs::rename(path.with_extension("moved"), path).unwrap());
     test.network.kill_node(CLIENT_GATEWAY).unwrap();
     test.network.restart_node(CLIENT_GATEWAY).unwrap();
     test.runtime.block_on(test.network.wait_until_ready()).unwrap();
@@ -134,12 +143,14 @@ fn refuse_a_saved_roll_whose_time_is_damaged() {
 fn refuse_a_saved_update_that_differs_from_the_one_on_the_ledger() {
     const EXPECTED_ERROR: &str = "market update 1 in market-updates.json is not the one on the ledger";
     let test = start_sandbox(0);
-    let layout = test.network.get_layout();
     test.apply_change("change-calendar --add-holidays 2027-01-18");
-    let node_file = layout.get_data_directory(CLIENT_GATEWAY).join("market-updates.json");
-    let has_holiday = || fs::read_to_string(&node_file).is_ok_and(|text| text.contains("2027-01-18"));
+    let data_directories = test.network.list_data_directories(CLIENT_GATEWAY).unwrap();
+    let node_files = Vec::from_iter(data_directories.iter().map(|path| path.join("market-updates.json")));
+    let has_holiday = || {
+        node_files.iter().all(|path| fs::read_to_string(path).is_ok_and(|text| text.contains("2027-01-18")))
+    };
     wait_until(has_holiday);
-    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    test.network.stop_node(CLIENT_GATEWAY).unwrap();
     // The result has no checksum, like the file of an earlier release.
     let alter_file = |path: &Path| {
         edit_json_file(path, |content| {
@@ -147,17 +158,24 @@ fn refuse_a_saved_update_that_differs_from_the_one_on_the_ledger() {
             content.as_object_mut().unwrap().remove("checksum");
         })
     };
-    alter_file(&node_file);
+    node_files.iter().for_each(|path| alter_file(path));
 
     test.network.restart_node(CLIENT_GATEWAY).unwrap();
 
-    wait_until(|| test.network.check_processes().is_err());
-    let log = fs::read_to_string(layout.get_log_file(CLIENT_GATEWAY)).unwrap();
+    wait_until(|| has_gateway_stopped(&test));
+    let log = test.read_logs(CLIENT_GATEWAY);
     assert!(log.contains(EXPECTED_ERROR), "{log}");
-    fs::remove_file(&node_file).unwrap();
     test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    node_files.iter().for_each(|path| fs::remove_file(path).unwrap());
     test.network.restart_node(CLIENT_GATEWAY).unwrap();
     wait_until(has_holiday);
+
+    // After a crash, a replica either writes the file again from its Raft log, or refuses it.
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    node_files.iter().for_each(|path| alter_file(path));
+    test.network.restart_node(CLIENT_GATEWAY).unwrap();
+    wait_until(|| has_holiday() || has_gateway_stopped(&test));
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
 
     // A directory without nodes has no second copy to compare with.
     fs::rename(test.get_path("net/nodes"), test.get_path("nodes")).unwrap();

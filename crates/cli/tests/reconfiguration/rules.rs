@@ -18,6 +18,7 @@ use crate::{TestDirectory, TestNetwork, http::call_api, wait_until};
 
 const CLIENTS: [&str; 4] = ["client-1", "client-2", "client-3", "client-4"];
 const BEST_DEALER: &str = "auto-dealer-1";
+const CHALLENGER: &str = "challenger-0";
 const ORDER_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_ORDERS_PER_CLIENT: usize = 500;
 
@@ -81,13 +82,22 @@ fn keep_every_best_quote_across_an_adoption_and_a_restart_of_its_gateway() {
             .count()
     };
     test.sign_change("adopt-rules");
+    test.network.stop_node(CHALLENGER).unwrap();
+    test.check_error(
+        "change submit change.json",
+        1,
+        &format!("--without-node:\n  {CHALLENGER} does not answer\n"),
+    );
+    test.check_error("change submit change.json --without-node nobody", 2, "no node is named");
 
     let order_counts = thread::scope(|scope| {
         let loads = CLIENTS.map(|client| scope.spawn(move || submit_orders(client)));
         submit_order(&test, CLIENTS[0], 0);
         check_best_trade(&test, CLIENTS[0], 0);
         test.network.stop_node(gateway).unwrap();
-        test.run_vireo("change submit change.json");
+        test.run_vireo(&format!(
+            "change submit change.json --without-node {CHALLENGER} --without-node {gateway}"
+        ));
         test.network.restart_node(gateway).unwrap();
         submit_order(&test, CLIENTS[1], 0);
         check_best_trade(&test, CLIENTS[1], 0);

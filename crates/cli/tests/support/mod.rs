@@ -104,8 +104,14 @@ impl TestDirectory {
     }
 
     pub fn start_network(self) -> TestNetwork {
+        self.start_network_with(|_| Ok(()))
+    }
+
+    /// Runs `prepare` once the network has its ports.
+    pub fn start_network_with(self, prepare: impl FnOnce(&mut Network) -> anyhow::Result<()>) -> TestNetwork {
         let (directory, runtime) = (self.get_path(NETWORK_DIRECTORY), Runtime::new().unwrap());
-        let network = runtime.block_on(Network::start(&directory, &self.executable)).unwrap();
+        let (network, ()) =
+            runtime.block_on(Network::start_with(&directory, &self.executable, prepare)).unwrap();
         TestNetwork { runtime, network, directory: self }
     }
 }
@@ -118,6 +124,31 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
+    /// Returns the names of the processes of node `name`.
+    pub fn list_processes(&self, name: &str) -> Vec<String> {
+        self.network.get_layout().list_processes(name)
+    }
+
+    pub fn find_active_replica(&self, gateway: &str) -> String {
+        self.runtime.block_on(self.network.wait_for_active_replica(gateway)).unwrap()
+    }
+
+    /// Deletes the data directory of each process of the stopped node `name`.
+    pub fn delete_data(&self, name: &str) {
+        self.network
+            .list_data_directories(name)
+            .unwrap()
+            .iter()
+            .for_each(|path| fs::remove_dir_all(path).unwrap());
+    }
+
+    /// Returns the logs of all processes of node `name`.
+    pub fn read_logs(&self, name: &str) -> String {
+        let paths =
+            self.list_processes(name).into_iter().map(|name| self.network.get_layout().get_log_file(&name));
+        paths.map(|path| fs::read_to_string(path).unwrap_or_default()).collect()
+    }
+
     /// Kills any running node, and starts the network from its files.
     pub fn restart_network(self) -> Self {
         drop((self.runtime, self.network));
@@ -130,6 +161,15 @@ impl Deref for TestNetwork {
 
     fn deref(&self) -> &TestDirectory {
         &self.directory
+    }
+}
+
+/// Stops the nodes that commands have started in the background.
+pub struct StopOnDrop<'a>(pub &'a TestDirectory);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        drop(self.0.create_command("network down --directory net").output());
     }
 }
 

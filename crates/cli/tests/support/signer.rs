@@ -89,6 +89,7 @@ impl Signer {
                 dealers: vec![dealer.get_account()],
                 venues: vec![venue],
                 min_quote_expiry_ms: 0,
+                value_date: None,
                 is_claim_allowed: true,
                 expiry_ms: *expiry_ms,
                 funding: cash,

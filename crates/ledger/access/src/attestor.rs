@@ -11,7 +11,7 @@ use vireo_protocol::{
     rpc::{HoldingQuery, HoldingStatement, MAX_NOTES_PER_HOLDING_QUERY, ReadResult},
 };
 
-use crate::{CertifiedLedger, holdings::Scan};
+use crate::{CertifiedLedger, block_summaries::BlockSummaries, holdings::Scan};
 
 const MAX_RECORDS_PER_QUERY: usize = 1 << 20;
 /// A scan is saved once it takes this fraction of a query's limit. That includes a finished one, whose answer may
@@ -35,6 +35,7 @@ pub struct HoldingAttestor {
     max_records_per_query: usize,
     /// By the digest of the query.
     saved_scans: BTreeMap<Digest, SavedScan>,
+    summaries: BlockSummaries,
 }
 
 impl Default for HoldingAttestor {
@@ -45,7 +46,7 @@ impl Default for HoldingAttestor {
 
 impl HoldingAttestor {
     pub fn new(max_records_per_query: usize) -> Self {
-        Self { max_records_per_query, saved_scans: BTreeMap::new() }
+        Self { max_records_per_query, saved_scans: BTreeMap::new(), summaries: BlockSummaries::default() }
     }
 
     /// Signs the statement of each asset of `query`, in ascending order of asset, once all of them are shown true.
@@ -92,7 +93,7 @@ impl HoldingAttestor {
         let Some(mut scan) = (if was_saved { saved_scan } else { Scan::start(ledger, query)? }) else {
             return Ok(false);
         };
-        let record_count = scan.visit_blocks(ledger, self.max_records_per_query)?;
+        let record_count = scan.visit_blocks(ledger, &mut self.summaries, self.max_records_per_query)?;
         let is_long = was_saved || record_count >= self.max_records_per_query / MIN_SAVED_SHARE_DIVISOR;
         let result = scan.get_result();
         if is_long

@@ -1,6 +1,6 @@
 //! Checks a [`HoldingQuery`] against the end of its account's stream.
 //!
-//! A note was held at the record time if it has ever existed, its trade or payment did not begin later, and it was
+//! A note was held at the record time if it has ever existed, its trade, payment or netting step did not begin later, and it was
 //! not spent until then. The node's last checkpoint shows that for the notes that it holds, and the records since the
 //! checkpoint or since the record time, whichever is earlier, show it for the others.
 
@@ -8,12 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::PublicKey;
 use vireo_protocol::{
-    Event, Note, Nullifier, Party, StateKey, StateValue, Stream, TradeEffects, list_input_nullifiers,
-    list_leg_notes,
+    Note, Nullifier, StateKey, StateValue, Stream, list_input_nullifiers,
     rpc::{Cursor, HoldingQuery},
 };
 
-use crate::{CertifiedLedger, redaction::BLOCK_OVERHEAD_RECORDS};
+use crate::{
+    CertifiedLedger,
+    block_summaries::{BlockSummaries, Fingerprint, get_fingerprint},
+    note_visitor::{NoteVisitor, visit_event},
+    redaction::BLOCK_OVERHEAD_RECORDS,
+};
 
 /// The state of a pass over one account's records, newest first. Later blocks do not invalidate it.
 pub(crate) struct Scan {
@@ -24,6 +28,8 @@ pub(crate) struct Scan {
     unscanned_count: u64,
     note_ids: BTreeSet<Nullifier>,
     origins: BTreeSet<Nullifier>,
+    /// Of `note_ids` and `origins`.
+    fingerprints: BTreeSet<Fingerprint>,
     /// The listed notes that are not yet known to have existed.
     unproven_ids: BTreeSet<Nullifier>,
     /// Whether each final claim among `origins` has settled, until the scan reaches the record that has its legs.
@@ -45,23 +51,28 @@ impl Scan {
         let (Some(true), Some(StateValue::RecordCount(unscanned_count))) = (is_past, record_count) else {
             return Ok(None);
         };
+        let origins: BTreeSet<_> = query.notes.iter().map(|note| note.origin.nullifier).collect();
         Ok(Some(Self {
             account: query.account,
             record_time_ms: query.ledger_time_ms,
             checkpoint_height,
             unscanned_count,
             is_refuted: note_ids.len() != query.notes.len(),
+            fingerprints: note_ids.iter().chain(&origins).map(get_fingerprint).collect(),
             note_ids,
-            origins: query.notes.iter().map(|note| note.origin.nullifier).collect(),
+            origins,
             unproven_ids,
             outcomes: BTreeMap::new(),
         }))
     }
 
     /// Visits blocks until they hold `max_record_count` records of any account, and returns how many they held.
+    ///
+    /// A block whose summary names none of the scan's ids is not read, and counts as one record.
     pub fn visit_blocks<L: CertifiedLedger>(
         &mut self,
         ledger: &L,
+        summaries: &mut BlockSummaries,
         max_record_count: usize,
     ) -> Result<usize, L::Error> {
         let (stream, mut record_count) = (Stream::Account(self.account), 0);
@@ -72,22 +83,40 @@ impl Scan {
                 self.is_refuted = true;
                 break;
             };
+            if let Some(summary) = summaries.find_account(height, &self.account)
+                && !summary.fingerprints.iter().any(|fingerprint| self.fingerprints.contains(fingerprint))
+            {
+                self.unscanned_count = summary.first_sequence;
+                self.finish_block(height, summary.ledger_time_ms);
+                record_count += 1;
+                continue;
+            }
             let inspected = ledger.inspect_block(height, |block, records| {
-                let is_late = block.header.ledger_time_ms > self.record_time_ms;
+                let (account, ledger_time_ms) = (self.account, block.header.ledger_time_ms);
+                let is_late = ledger_time_ms > self.record_time_ms;
                 for record in records.iter().rev() {
                     if let Some((_, sequence)) = record.list_positions().find(|(other, _)| *other == stream) {
-                        self.visit_event(&record.event, is_late);
+                        visit_event(self, account, &record.event, is_late);
                         self.unscanned_count = sequence;
                     }
                 }
+                self.finish_block(height, ledger_time_ms);
+                summaries.add_block(height, ledger_time_ms, records);
                 record_count += records.len() + BLOCK_OVERHEAD_RECORDS;
-                if !is_late && height <= self.checkpoint_height && self.outcomes.is_empty() {
-                    self.unscanned_count = 0;
-                }
             })?;
             self.is_refuted |= inspected.is_none();
         }
         Ok(record_count)
+    }
+
+    /// Ends the scan if the checkpoint covers all earlier blocks.
+    fn finish_block(&mut self, height: u64, ledger_time_ms: u64) {
+        if ledger_time_ms <= self.record_time_ms
+            && height <= self.checkpoint_height
+            && self.outcomes.is_empty()
+        {
+            self.unscanned_count = 0;
+        }
     }
 
     /// Returns whether the account held the notes, once the visited blocks decide that.
@@ -95,44 +124,17 @@ impl Scan {
         (self.is_refuted || self.unscanned_count == 0)
             .then_some(!self.is_refuted && self.unproven_ids.is_empty())
     }
+}
 
-    /// `is_late` tells whether the event follows the record time.
-    fn visit_event(&mut self, event: &Event, is_late: bool) {
-        match event {
-            Event::TradeSettled(effects) => self.visit_trade(effects, Some(true), is_late),
-            Event::ClaimAccepted { effects, .. } => {
-                let is_settled = self.outcomes.remove(&effects.reference.nullifier);
-                self.visit_trade(effects, is_settled, is_late);
-            }
-            Event::ClaimSettled { reference, .. } | Event::ClaimRejected { reference, .. }
-                if self.origins.contains(&reference.nullifier)
-                    && [reference.client, reference.dealer].contains(&self.account) =>
-            {
-                self.outcomes.insert(reference.nullifier, matches!(event, Event::ClaimSettled { .. }));
-            }
-            Event::PaymentApplied(effects) => {
-                let created_notes = effects.list_payout_notes().flat_map(|(_, notes)| notes);
-                self.visit_notes(&effects.nullifier, &effects.spent_notes, created_notes, is_late);
-            }
-            _ => {}
+impl NoteVisitor for Scan {
+    fn visit_outcome(&mut self, origin: Nullifier, is_settled: bool) {
+        if self.origins.contains(&origin) {
+            self.outcomes.insert(origin, is_settled);
         }
     }
 
-    fn visit_trade(&mut self, effects: &TradeEffects, is_settled: Option<bool>, is_late: bool) {
-        let (reference, account) = (&effects.reference, self.account);
-        for party in Party::ALL.into_iter().filter(|party| reference.get_account(*party) == account) {
-            let payer =
-                is_settled.map(|is_settled| if is_settled { party.get_counterparty() } else { party });
-            let legs =
-                payer.into_iter().flat_map(|payer| list_leg_notes(reference, &effects.lines, payer, party));
-            let created_notes = effects.list_change_notes(party).chain(legs);
-            self.visit_notes(
-                &reference.nullifier,
-                &effects.get_party(party).spent_notes,
-                created_notes,
-                is_late,
-            );
-        }
+    fn take_outcome(&mut self, origin: &Nullifier) -> Option<bool> {
+        self.outcomes.remove(origin)
     }
 
     fn visit_notes(

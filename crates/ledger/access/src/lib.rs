@@ -3,8 +3,10 @@
 //! Nothing here does I/O, so the settlement node, the simulator and the mock committee share it.
 
 mod attestor;
+mod block_summaries;
 mod grants;
 mod holdings;
+mod note_visitor;
 mod policy;
 mod redaction;
 

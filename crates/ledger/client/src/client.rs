@@ -8,7 +8,8 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    CertifiedHeader, Configuration, EncodedSubmission, Header, HeaderId, LedgerFork, Receipt, Stream,
+    CertifiedHeader, ChangeError, Configuration, EncodedSubmission, Header, HeaderId, Receipt, StopReason,
+    Stream,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Assertion, Cursor, LedgerRequest, LedgerResponse, Query, ReadAttempt, ReadCapability, ReadPacer,
@@ -19,6 +20,7 @@ use vireo_protocol::{
 
 use crate::{
     LedgerUpdate, ReadError, SubmissionOutcome, VerifiedRead,
+    backlog::Backlog,
     capabilities::Capabilities,
     confirmations::Confirmations,
     nodes::NodeSelector,
@@ -73,6 +75,8 @@ enum Purpose {
     /// The same at another node. See [`ClientOptions::backup_poll_delay_ms`].
     BackupPoll,
     Audit,
+    /// A range of the [`Backlog`], by its first sequence.
+    Range(u64),
     /// A call of [`LedgerClient::read`], by the id that it returned.
     Read(u64),
 }
@@ -155,6 +159,9 @@ pub struct LedgerClient {
     pacers: [ReadPacer; 2],
     verifier: Verifier,
     subscription: Subscription,
+    /// While it exists, there are no polls.
+    backlog: Option<Backlog>,
+    min_backlog_length: u64,
     submissions: Submissions,
     /// Audits start when it ends.
     quorum_read: Option<QuorumRead>,
@@ -162,7 +169,7 @@ pub struct LedgerClient {
     sent_requests: BTreeMap<u64, SentRequest>,
     next_id: u64,
     /// Once it is set, the client delivers nothing more.
-    fork: Option<LedgerFork>,
+    stop_reason: Option<StopReason>,
 }
 
 impl LedgerClient {
@@ -184,11 +191,13 @@ impl LedgerClient {
             nodes: NodeSelector::default(),
             pacers: [u64::from(options.max_wait_ms) + RESPONSE_TIMEOUT_MS; 2].map(ReadPacer::new),
             subscription: Subscription::default(),
+            backlog: None,
+            min_backlog_length: u64::MAX,
             submissions: Submissions::default(),
             quorum_read: None,
             tasks: BTreeMap::new(),
             sent_requests: BTreeMap::new(),
-            fork: None,
+            stop_reason: None,
         };
         client.quorum_read = Some(QuorumRead::new(client.allocate_id()));
         client
@@ -201,9 +210,20 @@ impl LedgerClient {
         self.request_channel = Channel::AnonymousLedgerRequest;
     }
 
+    /// Reads a stream from several nodes at once if it lacks at least `min_backlog_length` records. They are then
+    /// delivered before the other streams' records of the same blocks.
+    pub fn enable_range_reads(&mut self, min_backlog_length: u64) {
+        self.min_backlog_length = min_backlog_length;
+    }
+
     /// Reads only from a chain that has `header`, which an earlier process has verified.
     pub fn require_header(&mut self, header: HeaderId) {
         self.verifier.hold_header(header);
+    }
+
+    /// Makes later reads no older than `header`, which an earlier process has verified under this configuration.
+    pub fn restore_header(&mut self, header: Header) {
+        self.verifier.record_header(0, header);
     }
 
     /// Adds the rights of a capability for the client's transport key. That key's own rights need none.
@@ -214,6 +234,10 @@ impl LedgerClient {
     /// Follows a stream from `cursor` on. At most `MAX_CURSORS_PER_READ` streams can be followed.
     pub fn subscribe(&mut self, cursor: Cursor) {
         self.subscription.add_cursor(cursor);
+        if self.backlog.take().is_some() {
+            self.tasks.retain(|purpose, _| !matches!(purpose, Purpose::Range(_)));
+            self.sent_requests.retain(|_, sent| !matches!(sent.purpose, Purpose::Range(_)));
+        }
         self.add_task(0, Purpose::Poll, None);
     }
 
@@ -270,6 +294,11 @@ impl LedgerClient {
         {
             task.due_ms = task.due_ms.min(now_ms + RETRY_DELAY_MS);
         }
+    }
+
+    /// After a value, the client handles no further response.
+    pub fn get_stop_reason(&self) -> Option<StopReason> {
+        self.stop_reason
     }
 
     /// Returns the genesis file with every change up to [`Self::get_header`], and possibly later ones.
@@ -329,7 +358,10 @@ impl LedgerClient {
         response: LedgerResponse,
     ) -> Vec<LedgerUpdate> {
         let mut updates = Vec::new();
-        let Some(node_index) = self.find_node(peer).filter(|_| self.fork.is_none()) else { return updates };
+        let Some(node_index) = self.find_node(peer).filter(|_| self.stop_reason.is_none()) else {
+            return updates;
+        };
+        self.nodes.record_response(node_index);
         match response {
             LedgerResponse::Submitted { digest, status } => {
                 let outcome = self.submissions.handle_status(node_index, digest, status);
@@ -369,7 +401,7 @@ impl LedgerClient {
 
     pub fn handle_disconnect(&mut self, now_ms: u64, peer: &PublicKey) {
         let Some(node_index) = self.find_node(peer) else { return };
-        self.nodes.record_failure(now_ms, node_index);
+        self.nodes.record_silence(now_ms, node_index);
         self.capabilities.reset_node(node_index);
         self.confirmations.handle_disconnect(node_index);
         for task in self.tasks.values_mut().filter(|task| task.node_index == node_index) {
@@ -381,8 +413,8 @@ impl LedgerClient {
 
     /// Sends due requests and reports timeouts. The embedding core calls it from its own `advance`.
     pub fn advance(&mut self, now_ms: u64, outbox: &mut Outbox) -> Vec<LedgerUpdate> {
-        outbox.fork = outbox.fork.or(self.fork);
-        if self.fork.is_some() || self.get_next_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
+        outbox.stop_reason = outbox.stop_reason.or(self.stop_reason);
+        if self.stop_reason.is_some() || self.get_next_deadline_ms().is_none_or(|due_ms| now_ms < due_ms) {
             return Vec::new();
         }
         if std::mem::take(&mut self.is_configuration_new) {
@@ -418,6 +450,9 @@ impl LedgerClient {
                 // It would only duplicate the pages of a backlog, on a link that may be slow.
                 (Purpose::BackupPoll, _) if !self.subscription.is_current() => {
                     self.postpone_backup_poll(now_ms, 0)
+                }
+                (Purpose::Poll, _) if self.backlog.is_some() => {
+                    self.restart_poll(purpose, self.tasks[&purpose].node_index, now_ms + RETRY_DELAY_MS)
                 }
                 _ => self.send_request(now_ms, purpose),
             }
@@ -456,9 +491,15 @@ impl LedgerClient {
     ) -> Option<LedgerUpdate> {
         let previous_count = self.verifier.configuration.get_change_count();
         let node = self.verifier.configuration.settlement_nodes[node_index];
-        if let Err(error) = self.verifier.apply_changes(receipts) {
-            tracing::warn!(node_index, %error, "a settlement node returned an invalid change");
-            self.nodes.record_failure(now_ms, node_index);
+        match self.verifier.apply_changes(receipts) {
+            Ok(_) => {}
+            Err(ChangeError::UnsupportedRules(rules)) => {
+                self.stop_reason = Some(StopReason::UnsupportedRules(rules))
+            }
+            Err(error) => {
+                tracing::warn!(node_index, %error, "a settlement node returned an invalid change");
+                self.nodes.record_failure(now_ms, node_index);
+            }
         }
         let change_count = self.verifier.configuration.get_change_count();
         (change_count > previous_count).then(|| {
@@ -550,22 +591,25 @@ impl LedgerClient {
                 pacer.record_timeout(&previous.attempt);
                 self.subscription.record_timeout();
             }
-            self.nodes.record_failure(now_ms, task.node_index);
+            self.nodes.record_silence(now_ms, task.node_index);
             task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
         }
         if purpose == Purpose::BackupPoll {
             task.node_index = self.nodes.select_other_node(now_ms, polled_index, &mut self.rng);
         }
-        let query = match &task.read {
-            Some(read) => read.query.clone(),
-            None => Query::Records {
+        let attempt = pacer.start_attempt(now_ms, task.node_index);
+        let query = attempt.limit_query(match (purpose, &task.read, &self.backlog) {
+            (_, Some(read), _) => read.query.clone(),
+            (Purpose::Range(first_sequence), _, Some(backlog)) => {
+                backlog.create_query(first_sequence, attempt.count_page_records())
+            }
+            (_, None, backlog) => Query::Records {
                 cursors: self.subscription.list_cursors(),
-                max_record_count: MAX_RECORDS_PER_READ,
+                // Beside the ranges, an audit only keeps the header current.
+                max_record_count: if backlog.is_some() { 1 } else { MAX_RECORDS_PER_READ },
                 with_counts: purpose == Purpose::Audit,
             },
-        };
-        let attempt = pacer.start_attempt(now_ms, task.node_index);
-        let query = attempt.limit_query(query);
+        });
         task.due_ms = attempt.get_deadline_ms();
         let request = self.create_request(request_id, self.verifier.get_height(), query);
         self.send_attempt(purpose, attempt, request);
@@ -580,7 +624,7 @@ impl LedgerClient {
         let sent_header = self.sent_requests.get(&request_id).and_then(|sent| sent.request.held_header);
         let Some(held) = sent_header.or(self.verifier.get_held_header()) else { return };
         match self.verifier.verify_fork(held, certificate) {
-            Ok(fork) => self.fork = Some(fork),
+            Ok(fork) => self.stop_reason = Some(StopReason::Fork(fork)),
             Err(ResponseError::UnknownChange) => {
                 self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
             }
@@ -601,20 +645,32 @@ impl LedgerClient {
     fn handle_quorum_read_result(&mut self, now_ms: u64, node_index: usize, result: &ReadResult) {
         let Some(state) = result.find_state() else { return };
         match self.verifier.check_state(now_ms, 0, 0, state) {
-            Ok(())
-                if self
-                    .quorum_read
-                    .take_if(|quorum_read| quorum_read.add_responder(node_index))
-                    .is_some() =>
-            {
-                self.add_task(now_ms, Purpose::Audit, None);
-                self.postpone_backup_poll(now_ms, 0);
-            }
+            Ok(()) => self.add_quorum_responder(now_ms, node_index),
             Err(ResponseError::UnknownChange) => {
                 self.change_source = Some(self.verifier.configuration.settlement_nodes[node_index]);
             }
-            _ => {}
+            Err(_) => {}
         }
+    }
+
+    /// A new client's first requests go to random nodes, which may be down. The quorum read shows which ones are not.
+    fn add_quorum_responder(&mut self, now_ms: u64, node_index: usize) {
+        let is_first = self.quorum_read.as_ref().is_some_and(|quorum_read| !quorum_read.has_responder());
+        let polled_index = self.tasks.get(&Purpose::Poll).map(|poll| poll.node_index);
+        if is_first && polled_index.is_some_and(|index| !self.nodes.is_responsive(index)) {
+            // The first to answer is usually among the nearest.
+            self.restart_poll(Purpose::Poll, node_index, now_ms);
+        }
+        if self.quorum_read.take_if(|quorum_read| quorum_read.add_responder(node_index)).is_none() {
+            return;
+        }
+        for task in self.tasks.values_mut().filter(|task| !self.nodes.is_responsive(task.node_index)) {
+            if task.read.as_ref().is_some_and(|read| read.answered_heights.is_none()) {
+                task.due_ms = task.due_ms.min(now_ms + RETRY_DELAY_MS);
+            }
+        }
+        self.add_task(now_ms, Purpose::Audit, None);
+        self.postpone_backup_poll(now_ms, 0);
     }
 
     fn handle_result(
@@ -705,6 +761,7 @@ impl LedgerClient {
             Purpose::Poll | Purpose::BackupPoll | Purpose::Audit => {
                 self.apply_records(now_ms, &sent.request, result, updates)
             }
+            Purpose::Range(first_sequence) => self.apply_range(now_ms, first_sequence, result, updates),
             Purpose::Read(request_id) => {
                 self.verifier.verify_read(now_ms, &sent.request.query, result).map(|read| {
                     let latest_header = self.get_header().copied();
@@ -731,6 +788,7 @@ impl LedgerClient {
         } else {
             self.nodes.record_failure(now_ms, node_index);
         }
+        self.schedule_ranges(now_ms);
         let has_new_records = updates
             .iter()
             .any(|update| matches!(update, LedgerUpdate::Receipt { .. } | LedgerUpdate::Withheld { .. }));
@@ -761,6 +819,42 @@ impl LedgerClient {
             _ => {}
         }
         self.postpone_backup_poll(now_ms, 0);
+    }
+
+    /// Starts or ends the backlog, and adds a task for each range that it has room for.
+    fn schedule_ranges(&mut self, now_ms: u64) {
+        self.backlog = self.backlog.take().filter(|backlog| !backlog.is_empty()).or_else(|| {
+            let (stream, sequences) = self.subscription.find_longest_backlog()?;
+            (sequences.end.saturating_sub(sequences.start) >= self.min_backlog_length)
+                .then(|| Backlog::new(stream, sequences))
+        });
+        while let Some(backlog) = &mut self.backlog
+            && let attempt = self.pacers[Purpose::Poll.get_pacer_index()].start_attempt(now_ms, 0)
+            && let Some(first_sequence) = backlog.start_range(attempt.count_page_records())
+        {
+            self.add_task(now_ms, Purpose::Range(first_sequence), None);
+        }
+    }
+
+    fn apply_range(
+        &mut self,
+        now_ms: u64,
+        first_sequence: u64,
+        result: ReadResult,
+        updates: &mut Vec<LedgerUpdate>,
+    ) -> Result<(), ResponseError> {
+        let (Some(backlog), ReadResult::Records { blocks, .. }) = (&mut self.backlog, result) else {
+            return Err(ResponseError::Mismatch);
+        };
+        let (receipts, withheld) = self.verifier.verify_records(now_ms, blocks)?;
+        if backlog.add_records(first_sequence, &receipts, &withheld)? {
+            self.tasks.remove(&Purpose::Range(first_sequence));
+        }
+        while let Some(range) = backlog.take_first_range() {
+            self.subscription.deliver_range(range, updates);
+        }
+        self.subscription.check_target(updates);
+        Ok(())
     }
 
     fn apply_records(

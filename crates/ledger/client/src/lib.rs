@@ -6,6 +6,7 @@
 //! records. Each read names the highest header that it holds, and a node of another history answers with the proof of
 //! the fork, which ends the process.
 
+mod backlog;
 mod capabilities;
 mod client;
 mod confirmations;

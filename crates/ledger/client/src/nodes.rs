@@ -1,7 +1,7 @@
-//! Chooses the settlement node for a read, avoiding those that recently failed.
+//! Chooses the settlement node for a read, avoiding those that are silent or recently failed.
 
 use rand::{Rng, seq::IteratorRandom};
-use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
 
 /// How long a node is avoided after a timeout, a refusal or an invalid answer.
 const AVOID_MS: u64 = 5_000;
@@ -9,6 +9,8 @@ const AVOID_MS: u64 = 5_000;
 #[derive(Default)]
 pub(crate) struct NodeSelector {
     avoided_until_ms: [u64; SETTLEMENT_NODE_COUNT],
+    /// Whether each node has sent anything since its last timeout or disconnection.
+    is_responsive: [bool; SETTLEMENT_NODE_COUNT],
 }
 
 impl NodeSelector {
@@ -16,14 +18,32 @@ impl NodeSelector {
         self.avoided_until_ms[node_index] = now_ms + AVOID_MS;
     }
 
+    pub fn record_silence(&mut self, now_ms: u64, node_index: usize) {
+        self.record_failure(now_ms, node_index);
+        self.is_responsive[node_index] = false;
+    }
+
+    pub fn record_response(&mut self, node_index: usize) {
+        self.is_responsive[node_index] = true;
+    }
+
+    pub fn is_responsive(&self, node_index: usize) -> bool {
+        self.is_responsive[node_index]
+    }
+
     /// Returns a random node among those not avoided, or else the one whose failure is oldest.
+    ///
+    /// It omits the silent nodes while the others are a quorum, and so include six correct nodes.
     pub fn select_node(&self, now_ms: u64, rng: &mut impl Rng) -> usize {
         self.select_other_node(now_ms, None, rng)
     }
 
     /// Like [`Self::select_node`], among the nodes other than `excluded_index`.
     pub fn select_other_node(&self, now_ms: u64, excluded_index: Option<usize>, rng: &mut impl Rng) -> usize {
-        let indexes = (0..SETTLEMENT_NODE_COUNT).filter(|&index| Some(index) != excluded_index);
+        let has_quorum =
+            self.is_responsive.iter().filter(|is_responsive| **is_responsive).count() >= SETTLEMENT_QUORUM;
+        let indexes = (0..SETTLEMENT_NODE_COUNT)
+            .filter(|&index| Some(index) != excluded_index && (self.is_responsive[index] || !has_quorum));
         let threshold_ms =
             indexes.clone().map(|index| self.avoided_until_ms[index]).fold(u64::MAX, u64::min).max(now_ms);
         let candidates = indexes.filter(|&index| self.avoided_until_ms[index] <= threshold_ms);

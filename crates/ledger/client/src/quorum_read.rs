@@ -54,6 +54,10 @@ impl QuorumRead {
         outbox.broadcast(recipients.map(|(_, node)| *node), &LedgerRequest::Read(request));
     }
 
+    pub fn has_responder(&self) -> bool {
+        !self.responders.is_empty()
+    }
+
     /// Returns whether a quorum has now answered.
     pub fn add_responder(&mut self, node_index: usize) -> bool {
         self.responders.insert(node_index);

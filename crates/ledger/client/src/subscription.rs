@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -40,6 +41,27 @@ impl Subscription {
 
     pub fn list_cursors(&self) -> Vec<Cursor> {
         self.next_sequences.iter().map(|(&stream, &sequence)| Cursor { stream, sequence }).collect()
+    }
+
+    /// Returns the stream that lacks the most records up to the target, with their sequences.
+    pub fn find_longest_backlog(&self) -> Option<(Stream, Range<u64>)> {
+        let (_, ends) = self.target.as_ref()?;
+        let backlogs = ends.iter().map(|end| (end.stream, self.next_sequences[&end.stream]..end.sequence));
+        backlogs.max_by_key(|(_, sequences)| sequences.end.saturating_sub(sequences.start))
+    }
+
+    /// Appends the new ones of `range`, which another subscription has delivered, to `updates`.
+    pub fn deliver_range(&mut self, range: Vec<LedgerUpdate>, updates: &mut Vec<LedgerUpdate>) {
+        for update in range {
+            if let LedgerUpdate::Receipt { stream, sequence, .. }
+            | LedgerUpdate::Withheld { stream, sequence } = update
+                && let Some(next_sequence) = self.next_sequences.get_mut(&stream)
+                && *next_sequence == sequence
+            {
+                *next_sequence += 1;
+                updates.push(update);
+            }
+        }
     }
 
     /// Appends the new records among `receipts` and `withheld` to `updates`, stopping before the first gap.

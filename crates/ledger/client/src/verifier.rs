@@ -5,7 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use rand::rngs::ChaCha12Rng;
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use rayon::prelude::*;
 use vireo_protocol::{
     CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, HeaderId, LedgerFork, QuorumError,
     Receipt, ReceiptError, Stream, compute_record_digests,
@@ -17,6 +18,12 @@ use crate::{VerifiedRead, subscription::list_records};
 
 /// The number of recent certificates that are not verified again.
 const CACHED_CERTIFICATE_COUNT: usize = 16;
+
+/// A response with more blocks and records is part of a backlog, and is verified on the rayon pool.
+const MAX_INLINE_BLOCKS: usize = 8;
+const MAX_INLINE_RECORDS: usize = 128;
+/// The blocks of one group share a thread and a batch of signatures.
+const GROUP_COUNT: usize = 8;
 
 /// Each of these, except [`Self::UnknownChange`], shows that the answering node is faulty.
 #[derive(Debug, thiserror::Error)]
@@ -89,18 +96,35 @@ impl Verifier {
         now_ms: u64,
         blocks: Vec<BlockRecords>,
     ) -> Result<(Vec<Arc<Receipt>>, BTreeSet<Cursor>), ResponseError> {
-        let (mut receipts, mut withheld) = (Vec::new(), BTreeSet::new());
-        let records = blocks.iter().flat_map(|block| &block.records).map(|proved| &proved.record);
-        let mut digests = compute_record_digests(records).into_iter();
+        let record_count = blocks.iter().map(|block| block.records.len()).sum();
+        let is_parallel = blocks.len() > MAX_INLINE_BLOCKS && record_count > MAX_INLINE_RECORDS;
+        blocks.iter().try_for_each(|block| self.check_changes_known(&block.certificate.header))?;
+        if is_parallel {
+            let groups = blocks.chunks(blocks.len().div_ceil(GROUP_COUNT));
+            let groups = Vec::from_iter(groups.map(|group| (group, ChaCha12Rng::from_rng(&mut self.rng))));
+            let configuration = &self.configuration;
+            let results: Vec<_> = (groups.into_par_iter())
+                .map(|(group, mut rng)| {
+                    let certificates = group.iter().map(|block| &block.certificate);
+                    CertifiedHeader::verify_all(certificates, configuration, &mut rng)?;
+                    check_record_roots(group)
+                })
+                .collect();
+            results.into_iter().collect::<Result<(), _>>()?;
+        } else {
+            check_record_roots(&blocks)?;
+        }
+        let (mut receipts, mut withheld) = (Vec::with_capacity(record_count), BTreeSet::new());
         for block in blocks {
             withheld.extend(block.withheld);
-            let certificate = self.verify_certificate(now_ms, block.certificate)?;
-            for (proved, digest) in block.records.into_iter().zip(&mut digests) {
-                if proved.path.compute_root(&digest) != Some(certificate.header.record_root) {
-                    return Err(ReceiptError::WrongRecords { height: certificate.header.height }.into());
-                }
-                receipts.push(Arc::new(Receipt { certificate: certificate.clone(), proved }));
-            }
+            let certificate = if is_parallel {
+                self.record_header(now_ms, block.certificate.header);
+                Arc::new(block.certificate)
+            } else {
+                self.verify_certificate(now_ms, block.certificate)?
+            };
+            let create_receipt = |proved| Arc::new(Receipt { certificate: certificate.clone(), proved });
+            receipts.extend(block.records.into_iter().map(create_receipt));
         }
         Ok((receipts, withheld))
     }
@@ -211,4 +235,18 @@ impl Verifier {
             self.hold_header(header.compute_id(self.configuration.get_network_id()));
         }
     }
+}
+
+/// Checks that each record is part of its block's header.
+fn check_record_roots(blocks: &[BlockRecords]) -> Result<(), ResponseError> {
+    let records = blocks.iter().flat_map(|block| &block.records).map(|proved| &proved.record);
+    let mut digests = compute_record_digests(records).into_iter();
+    for BlockRecords { certificate, records, .. } in blocks {
+        for (proved, digest) in records.iter().zip(&mut digests) {
+            if proved.path.compute_root(&digest) != Some(certificate.header.record_root) {
+                return Err(ReceiptError::WrongRecords { height: certificate.header.height }.into());
+            }
+        }
+    }
+    Ok(())
 }

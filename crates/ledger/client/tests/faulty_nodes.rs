@@ -1,15 +1,21 @@
 //! The client against a committee in which five nodes are silent or alter their answers.
 
-use std::sync::mpsc;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, mpsc},
+};
 
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionOutcome, VerifiedRead};
 use vireo_mock_settlement::{MemoryCommittee, MemoryNode};
 use vireo_protocol::{
-    BondBalance, CertifiedHeader, ChangeAction, EncodedSubmission, Event, Header, HeaderId, LedgerFork,
-    NodeAddress, Parameters, StateKey, StateValue, Stream, Submission,
+    BondBalance, CertifiedBlock, CertifiedHeader, ChangeAction, EncodedSubmission, Event, Header, HeaderId,
+    LedgerFork, NodeAddress, Parameters, RULES_VERSION, Receipt, Record, Rules, StateKey, StateValue,
+    StopReason, Stream, Submission, UnsupportedRules, build_record_tree,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
-    rpc::{Cursor, InvalidReason, LedgerResponse, Query, ReadResult, SubmitStatus},
+    rpc::{
+        Cursor, InvalidReason, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus,
+    },
     wire::{Envelope, Outbox},
 };
 use vireo_prover::testing::{OPENING_BOND, TestNetwork, create_genesis_spec, derive_test_key};
@@ -38,6 +44,9 @@ struct Fixture {
     stalled_node: Option<PublicKey>,
     /// The records in all answers to polls so far.
     sent_record_count: usize,
+    max_record_count: u32,
+    /// The first sequences of the latest step's reads of records.
+    read_offsets: BTreeSet<u64>,
 }
 
 impl Fixture {
@@ -62,6 +71,8 @@ impl Fixture {
             source_node: None,
             stalled_node: None,
             sent_record_count: 0,
+            max_record_count: u32::MAX,
+            read_offsets: BTreeSet::new(),
         }
     }
 
@@ -80,7 +91,18 @@ impl Fixture {
         for _ in 0..duration_ms / 10 {
             self.now_ms += 10;
             self.updates.extend(self.client.advance(self.now_ms, &mut self.outbox));
-            let requests = std::mem::take(&mut self.outbox.envelopes);
+            let requests = self.outbox.envelopes.drain(..);
+            let requests =
+                Vec::from_iter(requests.map(|request| limit_records(&request, self.max_record_count)));
+            self.read_offsets = (requests.iter())
+                .filter_map(|request| match request.decode().ok()? {
+                    LedgerRequest::Read(ReadRequest {
+                        query: Query::Records { cursors, with_counts: false, .. },
+                        ..
+                    }) => Some(cursors.first()?.sequence),
+                    _ => None,
+                })
+                .collect();
             for (index, (key, node)) in self.nodes.iter_mut().enumerate() {
                 let mut effects = Effects::default();
                 for request in requests.iter().filter(|request| request.peer == *key) {
@@ -195,6 +217,11 @@ fn create_fault(name: &str) -> Fault {
             }
             ReadResult::Confirmed(is_confirmed) => *is_confirmed = true,
             _ => {}
+        }),
+        "uncertified" => alter_reads(|result| {
+            if let ReadResult::Records { blocks, .. } = result {
+                blocks.iter_mut().skip(1).for_each(|block| block.certificate.header.ledger_time_ms += 1);
+            }
         }),
         "stale" => alter_reads(move |result| {
             if let ReadResult::State(state) = result {
@@ -329,7 +356,7 @@ fn report_a_fork_only_for_a_valid_certificate_of_another_header_at_the_held_heig
         client.handle_response(0, &configuration.settlement_nodes[0], response);
         let mut outbox = Outbox::default();
         client.advance(0, &mut outbox);
-        outbox.fork
+        outbox.stop_reason
     };
     let certified = certificate.header.compute_id(configuration.get_network_id());
     let header = Header { state_root: Digest([1; 32]), ..certificate.header };
@@ -337,7 +364,41 @@ fn report_a_fork_only_for_a_valid_certificate_of_another_header_at_the_held_heig
     assert_eq!(find_fork(certified, &certificate), None);
     let held = HeaderId { digest: Digest([1; 32]), ..certified };
     assert_eq!(find_fork(HeaderId { height: held.height + 1, ..held }, &certificate), None);
-    assert_eq!(find_fork(held, &certificate), Some(LedgerFork { held, other_digest: certified.digest }));
+    assert_eq!(
+        find_fork(held, &certificate),
+        Some(StopReason::Fork(LedgerFork { held, other_digest: certified.digest }))
+    );
+}
+
+#[test]
+fn stop_only_for_a_certified_adoption_of_unsupported_rules() {
+    let network = TestNetwork::default();
+    let mut change = network.sign_change(ChangeAction::ChangeMarket { digest: Digest([1; 32]) }, Vec::new());
+    let version = RULES_VERSION + 1;
+    change.change.action = ChangeAction::AdoptRules(Rules { version, ..network.configuration.get_rules() });
+    let records = vec![Record { event: Event::ConfigurationChanged(change.into()), sequences: vec![0] }];
+    let header = Header {
+        height: 1,
+        change_count: 1,
+        record_root: build_record_tree(&records).get_root(),
+        ..Default::default()
+    };
+    let find_stop_reason = |signed_header| {
+        let certificate = CertifiedHeader { header, ..network.certify_header(signed_header) };
+        let receipts = CertifiedBlock { certificate, records: records.clone() }.list_change_receipts();
+        let mut client = LedgerClient::new(
+            network.configuration.clone(),
+            &Secret::from_bytes([1; 32]),
+            ClientOptions::for_gateway(),
+        );
+        let (response, mut outbox) =
+            (LedgerResponse::Changes { receipts, change_count: 1 }, Outbox::default());
+        client.handle_response(0, &network.configuration.settlement_nodes[0], response);
+        client.advance(0, &mut outbox);
+        outbox.stop_reason
+    };
+    assert_eq!(find_stop_reason(Header { height: 2, ..header }), None);
+    assert_eq!(find_stop_reason(header), Some(StopReason::UnsupportedRules(UnsupportedRules { version })));
 }
 
 #[test]
@@ -403,6 +464,75 @@ fn deliver_a_backlog_over_a_link_on_which_a_full_page_outlasts_the_timeout() {
     assert_eq!(receipts.count(), RECORD_COUNT);
 }
 
+/// Returns a fixture whose ledger has `deposits` in blocks of 16, and whose client has begun to read them in ranges.
+fn create_backlog_fixture(seed: u8, fault: Fault, deposits: &[Submission]) -> Fixture {
+    let mut fixture = Fixture::new(seed, fault);
+    for block in deposits.chunks(16) {
+        block.iter().for_each(|deposit| _ = fixture.committee.submit(deposit));
+        fixture.run_for(100);
+    }
+    fixture.updates.clear();
+    fixture.client.enable_range_reads(256);
+    fixture.client.subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+    fixture.max_record_count = 1;
+    let deadline_ms = fixture.now_ms + 5_000;
+    while fixture.read_offsets.len() < 3 {
+        assert!(fixture.now_ms < deadline_ms, "the client has not requested three ranges together");
+        fixture.run_for(10);
+    }
+    fixture
+}
+
+/// Returns the receipts before the first [`LedgerUpdate::Complete`], and checks their sequences.
+#[track_caller]
+fn list_backlog(fixture: &Fixture) -> Vec<Arc<Receipt>> {
+    let end = fixture.updates.iter().position(|update| matches!(update, LedgerUpdate::Complete(_)));
+    let updates = fixture.updates[..end.expect("the client has not caught up")].iter().zip(0..);
+    let check_update = |(update, expected_sequence): (&LedgerUpdate, u64)| match update {
+        LedgerUpdate::Receipt { sequence, receipt, .. } if *sequence == expected_sequence => receipt.clone(),
+        _ => panic!("expected the receipt of sequence {expected_sequence}, got {update:?}"),
+    };
+    updates.map(check_update).collect()
+}
+
+/// Lets no node return more than `record_count` records, as if the others exceeded its limit of bytes.
+fn limit_records(request: &Envelope, record_count: u32) -> Envelope {
+    match request.decode() {
+        Ok(LedgerRequest::Read(mut read)) => {
+            if let Query::Records { max_record_count, .. } = &mut read.query {
+                *max_record_count = record_count.min(*max_record_count);
+            }
+            Envelope::new(request.peer, &LedgerRequest::Read(read))
+        }
+        _ => request.clone(),
+    }
+}
+
+#[test]
+fn read_a_backlog_from_several_nodes_at_once_although_five_are_faulty() {
+    let deposits = create_deposits(1_600);
+    for (name, seed) in FAULT_NAMES.into_iter().chain(["uncertified"]).zip(0..) {
+        let mut fixture = create_backlog_fixture(seed, create_fault(name), &deposits);
+        fixture.max_record_count = 200;
+        fixture.run_for(10_000);
+
+        let (receipts, configuration) = (list_backlog(&fixture), fixture.client.get_configuration());
+        assert_eq!(receipts.len(), deposits.len(), "{name}");
+        for receipt in receipts.iter().step_by(16) {
+            assert_eq!(receipt.verify(configuration, &mut rand::rng()), Ok(()), "{name}");
+        }
+    }
+}
+
+#[test]
+fn read_a_backlog_in_ranges_over_a_slow_link() {
+    let deposits = create_deposits(4_096);
+    let mut fixture = create_backlog_fixture(1, create_fault("silent"), &deposits);
+    (fixture.link_rate, fixture.max_record_count) = (Some(500), u32::MAX);
+    fixture.run_for(40_000);
+    assert_eq!(list_backlog(&fixture).len(), deposits.len());
+}
+
 /// Returns a fixture whose client has received each of `deposits`, at intervals of 100 ms, after an idle second.
 fn create_following_fixture(seed: u8, deposits: &[Submission]) -> Fixture {
     let mut fixture = Fixture::new(seed, Box::new(Some));
@@ -436,6 +566,49 @@ fn deliver_a_record_within_250_ms_although_the_polled_node_stalls() {
 
         let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
         assert_eq!(receipts.count(), earlier_count + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn start_without_a_timeout_although_five_nodes_are_down() {
+    let deposit = &create_deposits(1)[0];
+    for seed in 0..32 {
+        let mut fixture = Fixture::new(seed, create_fault("silent"));
+        fixture.committee.submit(deposit);
+        fixture.run_for(1_000);
+        fixture.client = Fixture::new(seed, create_fault("silent")).client;
+        fixture.updates.clear();
+
+        fixture
+            .client
+            .subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+        fixture.client.read(fixture.now_ms, Query::State { keys: Vec::new() }, &mut fixture.outbox);
+        fixture.run_for(100);
+
+        let count_updates = |is_match: fn(&LedgerUpdate) -> bool| {
+            fixture.updates.iter().filter(|update| is_match(update)).count()
+        };
+        let counts = [
+            count_updates(|update| matches!(update, LedgerUpdate::Receipt { .. })),
+            count_updates(|update| matches!(update, LedgerUpdate::Complete(_))),
+            count_updates(|update| matches!(update, LedgerUpdate::Read { result: Ok(_), .. })),
+        ];
+        assert_eq!(counts, [1, 1, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn read_from_no_silent_node_while_a_quorum_answers() {
+    let mut fixture = Fixture::new(1, create_fault("silent"));
+    fixture.committee.submit(&create_deposits(1)[0]);
+    for _ in 0..32 {
+        fixture.run_for(1_000);
+        let start_ms = fixture.now_ms;
+
+        fixture.client.read(start_ms, Query::State { keys: Vec::new() }, &mut fixture.outbox);
+        fixture.wait_for_read();
+
+        assert!(fixture.now_ms - start_ms < 100, "the read at {start_ms} ms ended at {} ms", fixture.now_ms);
     }
 }
 

@@ -79,9 +79,28 @@ export interface Overview {
   disputes: Dispute[];
 }
 
+export type ReplicaState =
+  "active" | "standby" | "starting" | "catching_up" | "recovering" | "unresponsive" | "unknown";
+
+export interface Replica {
+  state: ReplicaState;
+  site: string | null;
+  obstacle: string | null;
+}
+
+export interface Deployment {
+  gateways: { name: string; replicas: Replica[] }[];
+  sites: {
+    is_survivable: boolean;
+    losses: { site: string; process_count: number; shortfalls: string[] }[];
+    lines: string[];
+  };
+}
+
 export interface BlockPage {
   certificate: {
     header: { height: number; wall_time_ms: number; ledger_time_ms: number };
+    signed_height: number;
     digest: string;
     signers: { index: number; key: string | null; signature: string }[];
   };

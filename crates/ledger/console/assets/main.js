@@ -1,4 +1,5 @@
 /** @import { Overview } from "./api.js" */
+import { pollDeployment } from "./deployment.js";
 import { renderDisputes } from "./disputes.js";
 import { createBadge, fetchJson, getElement, updateChildren } from "./dom.js";
 import { refreshLookup, renderRecentRecords, showFragment, submitQuery } from "./explorer.js";
@@ -36,3 +37,4 @@ getElement("search").addEventListener("submit", (event) => {
 window.addEventListener("hashchange", showFragment);
 showFragment();
 pollOverview();
+pollDeployment();

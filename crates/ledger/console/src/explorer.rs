@@ -33,7 +33,9 @@ struct Signer {
 #[derive(Serialize)]
 struct Certificate {
     header: Header,
-    /// What the signers signed.
+    /// The height of the header that the signers signed. For a block without records it may be a later one.
+    signed_height: u64,
+    /// The digest of that header.
     digest: Digest,
     signers: Vec<Signer>,
 }
@@ -65,11 +67,13 @@ fn create_page(session: &Session, block: &PublicBlock, offset: usize) -> BlockPa
         key: keys.get(usize::from(index)).copied(),
         signature,
     };
+    let signed_header = block.certificate.get_signed_header();
     let records = block.records.iter().skip(offset).take(RECORDS_PER_PAGE);
     BlockPage {
         certificate: Certificate {
             header,
-            digest: header.compute_digest(configuration.get_network_id()),
+            signed_height: signed_header.height,
+            digest: signed_header.compute_digest(configuration.get_network_id()),
             signers: block.certificate.signatures.iter().map(create_signer).collect(),
         },
         record_count: block.record_count,
@@ -164,8 +168,7 @@ mod tests {
     const RECORDS: [(u64, EventKind); 2] = [(10, EventKind::ClaimAccepted), (20, EventKind::ClaimSettled)];
 
     fn create_block((height, kind): (u64, EventKind)) -> PublicBlock {
-        let certificate =
-            CertifiedHeader { header: Header { height, ..Header::default() }, signatures: Vec::new() };
+        let certificate = CertifiedHeader::new(Header { height, ..Header::default() }, Vec::new());
         let record = PublicRecord {
             index: 0,
             kind,

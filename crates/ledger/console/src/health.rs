@@ -1,7 +1,7 @@
 //! What each node says of itself. A status is authenticated but not certified, so a faulty node can lie in its own.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -81,6 +81,15 @@ pub(crate) fn list_node_keys(configuration: &Configuration, addresses: &AddressB
 }
 
 impl NodeReports {
+    /// Returns the nodes that can sign, or `None` until each has answered or timed out.
+    pub fn list_ready_keys(&self, ledger: &LedgerView) -> Option<HashSet<PublicKey>> {
+        let states: Vec<_> = self.0.keys().map(|&key| (key, self.get_health(key, ledger).state)).collect();
+        let is_known = !states.is_empty() && states.iter().all(|(_, state)| *state != NodeState::Unknown);
+        let ready_nodes =
+            states.into_iter().filter(|(_, state)| matches!(state, NodeState::Ready | NodeState::Lagging));
+        is_known.then(|| ready_nodes.map(|(key, _)| key).collect())
+    }
+
     pub fn record_request(&mut self, key: PublicKey, head: Option<Header>) {
         let report = self.0.entry(key).or_default();
         report.requested_at.get_or_insert_with(Instant::now);
@@ -150,7 +159,7 @@ mod tests {
             (true, 8, NodeState::Ready, 1_000),
             (true, u64::MAX, NodeState::Ready, 0),
         ] {
-            reports.record_answer(&key, Status { is_ready, height: Some(height), abstention: None });
+            reports.record_answer(&key, Status::new(is_ready, Some(height)));
             let health = reports.get_health(key, &ledger);
             assert_eq!((health.state, health.lag_ms), (expected_state, Some(expected_lag_ms)));
         }

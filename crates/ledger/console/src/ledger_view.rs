@@ -224,8 +224,7 @@ pub(crate) mod tests {
             ledger_time_ms: height * 1_000,
             ..Header::default()
         };
-        let (certificate, records) =
-            (CertifiedHeader { header, signatures: Vec::new() }, Vec::from_iter(records));
+        let (certificate, records) = (CertifiedHeader::new(header, Vec::new()), Vec::from_iter(records));
         PublicBlock { certificate, record_count: records.len() as u32, records }
     }
 

@@ -1,6 +1,9 @@
-//! The HTTP interface: the embedded page, and three JSON resources.
+//! The HTTP interface: the embedded page, and four JSON resources.
 
-use std::sync::{Arc, Weak};
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json, Router,
@@ -11,11 +14,13 @@ use axum::{
     routing::get,
 };
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::sync::{Mutex, Semaphore};
 use vireo_protocol::{Configuration, Nullifier};
 use vireo_transport::AddressBook;
 
 use crate::{
+    Deployment,
     disputes::Disputes,
     explorer::{BlockPage, NullifierSearch, read_block_page, search_nullifier},
     overview::{Overview, create_overview},
@@ -24,15 +29,18 @@ use crate::{
 
 /// Bounds what all viewers together can ask of the settlement nodes.
 const MAX_CONCURRENT_LOOKUPS: usize = 2;
+/// All viewers share one round of requests to the replicas in this time.
+const DEPLOYMENT_MAX_AGE: Duration = Duration::from_secs(1);
 const SECURITY_POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, media type and content of each file.
-const ASSETS: [(&str, &str, &str); 10] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../assets/console.css")),
     ("/logo.svg", "image/svg+xml", include_str!("../assets/logo.svg")),
     ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
+    ("/deployment.js", SCRIPT, include_str!("../assets/deployment.js")),
     ("/disputes.js", SCRIPT, include_str!("../assets/disputes.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
     ("/explorer.js", SCRIPT, include_str!("../assets/explorer.js")),
@@ -67,6 +75,8 @@ struct Console {
     current: Mutex<(Weak<Session>, Arc<Configuration>)>,
     disputes: Arc<parking_lot::Mutex<Disputes>>,
     lookup_permits: Semaphore,
+    deployment: Arc<dyn Deployment>,
+    last_description: Mutex<Option<(Instant, Value)>>,
 }
 
 impl Console {
@@ -94,16 +104,23 @@ impl Console {
     }
 }
 
-pub(crate) fn create_router(configuration: Arc<Configuration>, addresses: AddressBook) -> Router {
+pub(crate) fn create_router(
+    configuration: Arc<Configuration>,
+    addresses: AddressBook,
+    deployment: Arc<dyn Deployment>,
+) -> Router {
     let lookup_permits = Semaphore::new(MAX_CONCURRENT_LOOKUPS);
     let console = Arc::new(Console {
         addresses,
         current: Mutex::new((Weak::new(), configuration)),
         disputes: Arc::default(),
         lookup_permits,
+        deployment,
+        last_description: Mutex::default(),
     });
     let mut router = Router::new()
         .route("/api/overview", get(serve_overview))
+        .route("/api/deployment", get(serve_deployment))
         .route("/api/blocks/{height}", get(serve_block))
         .route("/api/nullifiers/{nullifier}", get(serve_nullifier));
     for (path, media_type, content) in ASSETS {
@@ -124,6 +141,27 @@ async fn add_headers(mut response: Response) -> Response {
 
 async fn serve_overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>, ApiError> {
     Ok(Json(create_overview(&*console.open_session().await?)))
+}
+
+/// Returns null until each node's state is known.
+async fn serve_deployment(State(console): State<Arc<Console>>) -> Result<Json<Value>, ApiError> {
+    let mut last_description = console.last_description.lock().await;
+    if let Some((_, description)) =
+        last_description.as_ref().filter(|(time, _)| time.elapsed() < DEPLOYMENT_MAX_AGE)
+    {
+        return Ok(Json(description.clone()));
+    }
+    let session = console.open_session().await?;
+    let (configuration, ready_keys) = {
+        let state = session.state.lock();
+        (state.configuration.clone(), state.reports.list_ready_keys(&state.ledger))
+    };
+    let Some(ready_keys) = ready_keys else { return Ok(Json(Value::Null)) };
+    let description = console.deployment.describe(&configuration, &ready_keys).await;
+    let description =
+        description.map_err(|error| ApiError(StatusCode::INTERNAL_SERVER_ERROR, format!("{error:#}")))?;
+    *last_description = Some((Instant::now(), description.clone()));
+    Ok(Json(description))
 }
 
 #[derive(Deserialize)]

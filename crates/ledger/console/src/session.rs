@@ -35,7 +35,7 @@ const CLIENT_OPTIONS: ClientOptions = ClientOptions {
 };
 const MAX_QUEUED_READS: usize = 16;
 /// The least interval between blocks, which converts a window into a number of blocks.
-const BUSY_BLOCK_INTERVAL_MS: u64 = 40;
+const BUSY_BLOCK_INTERVAL_MS: u64 = 20;
 /// A new session reads at least this many past blocks, so that its charts start with a minute.
 const MIN_BACKFILL_BLOCKS: u64 = 600;
 
@@ -254,7 +254,7 @@ impl Session {
     async fn follow_blocks(&self) {
         let window_ms = LedgerView::get_required_span_ms(&self.state.lock().configuration);
         let mut backfill_count =
-            (2 * window_ms / BUSY_BLOCK_INTERVAL_MS).clamp(MIN_BACKFILL_BLOCKS, MAX_INDEXED_BLOCKS as u64);
+            (window_ms / BUSY_BLOCK_INTERVAL_MS).clamp(MIN_BACKFILL_BLOCKS, MAX_INDEXED_BLOCKS as u64);
         loop {
             if let Ok(head) = self.read_head().await {
                 self.follow_blocks_from(head.height.saturating_sub(backfill_count) + 1).await;

@@ -29,7 +29,7 @@ let consoleUrl = "";
 
 before(async () => {
   await generateWorkload("--rate 30 --seconds 6 --challenge-window-ms 5000");
-  const output = await runVireo("network up --directory network --workload workload");
+  const output = await runVireo("network up --directory network --workload workload --site-count 4");
   consoleUrl = JSON.parse(await readFile(join(directory, "network/endpoints.json"), "utf8")).console_url;
   assert.ok(output.includes(`Console: ${consoleUrl}`), output);
 });
@@ -269,6 +269,25 @@ test("report in the header that no venue has a quorum", async (context) => {
     await checkLayout(page, "no-venue");
     resumeNodes();
     await page.getByText("49 of 49 nodes ready").waitFor();
+  });
+});
+
+test("show a paused replica, and the sites on which its gateway then depends", async (context) => {
+  const status = await runVireo("network status --directory network");
+  await withPage(consoleUrl, WIDE_SCREEN, async (page) => {
+    const panel = page.locator("#deployment");
+    await panel.getByText("The loss of any one of 4 sites is survived.").waitFor();
+    assert.equal(await panel.getByText("Standby").count(), 6);
+    const resumeReplica = pauseNodes(context, /^gateway-client-0\.1$/, status);
+    await panel
+      .locator("tr", { hasText: /gateway-client-0.*Unresponsive/ })
+      .getByText("Active")
+      .waitFor();
+    await panel.getByText("1 of 3 gateways degraded").waitFor();
+    await panel.getByText("is not survived: gateway-client-0 keeps 1 of 3 and needs 2.").nth(1).waitFor();
+    await checkLayout(page, "degraded");
+    resumeReplica();
+    await panel.getByText("Survives the loss of a site", { exact: true }).waitFor();
   });
 });
 

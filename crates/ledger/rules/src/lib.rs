@@ -20,11 +20,12 @@ pub use execution::{
     BlockInput, ExecutedBlock, Ledger, LedgerError, LedgerState, MAX_BOND_TOTAL, MAX_DEADLINES_PER_BLOCK,
     MAX_OPEN_STATE_ENTRIES,
 };
-pub use payment_budget::{MAX_OPENED_ACCOUNTS, charge_payment};
+pub use payment_budget::{MAX_OPENED_ACCOUNTS, charge_payment, charge_tender};
 pub use set_hash::{SetElement, SetHash};
 pub use state_tree::StateTree;
 pub use storage::{ClaimUpdate, MemoryStorage, SetUpdates, Storage};
 pub use thread_pool::get_execution_pool;
 pub use validation::{
-    ValidationError, VerifiedSubmission, check_shape, derive_submission_unchecked, verify_submissions,
+    NettingError, ValidationError, VerifiedSubmission, check_shape, derive_submission_unchecked,
+    verify_submissions,
 };

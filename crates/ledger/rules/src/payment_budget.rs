@@ -27,7 +27,7 @@ pub fn charge_payment(
             |payee| Some((payee, PaymentBudget { opened_account_count: 0, ..get_budget(payee)? }));
         return Ok(payees.filter_map(renew_budget).collect());
     }
-    let (budget, now_us) = (get_budget(payment.sender).unwrap_or_default(), now_ms * 1_000);
+    let budget = get_budget(payment.sender).unwrap_or_default();
     let new_accounts: BTreeSet<_> = payees.filter(|payee| !is_known_account(*payee)).collect();
     let opened_account_count = u16::try_from(usize::from(budget.opened_account_count) + new_accounts.len())
         .ok()
@@ -37,14 +37,29 @@ pub fn charge_payment(
         let note_cost_us = if payout.owner == payment.sender { OWN_NOTE_COST_US } else { PAYEE_NOTE_COST_US };
         payout.outputs.len() as u64 * note_cost_us
     });
-    let replenished_at_us = budget.replenished_at_us.max(now_us) + costs_us.sum::<u64>();
-    if replenished_at_us > now_us + MAX_DEBT_US {
-        return Err(Refusal::PaymentBudgetExceeded);
-    }
+    let charged_budget = charge_cost(budget, costs_us.sum(), now_ms)?;
     // Otherwise the number of accounts could grow exponentially.
     let new_budget = PaymentBudget { replenished_at_us: 0, opened_account_count: MAX_OPENED_ACCOUNTS };
     let new_budgets = new_accounts.into_iter().map(|account| (account, new_budget));
     Ok(new_budgets
-        .chain([(payment.sender, PaymentBudget { replenished_at_us, opened_account_count })])
+        .chain([(payment.sender, PaymentBudget { opened_account_count, ..charged_budget })])
         .collect())
+}
+
+/// Returns `budget` after a tender of `charged_count` obligations and positions, each at the cost of an own note.
+pub fn charge_tender(
+    budget: PaymentBudget,
+    charged_count: u32,
+    now_ms: u64,
+) -> Result<PaymentBudget, Refusal> {
+    charge_cost(budget, u64::from(charged_count) * OWN_NOTE_COST_US, now_ms)
+}
+
+fn charge_cost(budget: PaymentBudget, cost_us: u64, now_ms: u64) -> Result<PaymentBudget, Refusal> {
+    let now_us = now_ms * 1_000;
+    let replenished_at_us = budget.replenished_at_us.max(now_us) + cost_us;
+    if replenished_at_us > now_us + MAX_DEBT_US {
+        return Err(Refusal::PaymentBudgetExceeded);
+    }
+    Ok(PaymentBudget { replenished_at_us, ..budget })
 }

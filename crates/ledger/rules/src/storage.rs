@@ -13,7 +13,7 @@ use crate::Claim;
 /// What one block does to the sets.
 #[derive(Debug, Default)]
 pub struct SetUpdates {
-    /// The ledger creates each note at most once, ever.
+    /// The ledger creates each id at most once, ever. Open obligations and open netting sets count as notes.
     pub created_notes: Vec<Nullifier>,
     /// These apply after `created_notes`.
     pub spent_notes: Vec<Nullifier>,

@@ -56,13 +56,16 @@ pub fn parse_submission(
         {
             Err(reject(InvalidReason::DuplicateChange { number: staged.signed.change.number }))
         }
+        Submission::Netting(netting) => {
+            Ok((u64::MAX, vec![DisputeSubject::NettingSigner(netting.body.account)]))
+        }
         _ => Ok((u64::MAX, Vec::new())),
     });
     let refusal = priority.as_ref().err().cloned();
     let (deadline_ms, subjects) = priority.unwrap_or((u64::MAX, Vec::new()));
     Ok(Candidate {
         digest: encoded.compute_digest(),
-        encoded: encoded.clone(),
+        encoded: encoded.remove_hints(),
         lane: Lane::from_submission(&submission),
         submission,
         deadline_ms,
@@ -82,7 +85,10 @@ fn find_prohibition(
     let (change, staged) = match submission {
         Submission::Change(signed) => (&signed.change, None),
         Submission::StagedChange(staged) => (&staged.signed.change, Some(staged)),
-        Submission::Instructions(_) | Submission::Payment(_) | Submission::Evidence(_) => {
+        Submission::Instructions(_)
+        | Submission::Payment(_)
+        | Submission::Evidence(_)
+        | Submission::Netting(_) => {
             let replaced_at_ms = configuration.find_scheme_replacement_ms(submission.get_rules_revision())?;
             let end_ms = replaced_at_ms + configuration.parameters.response_window_ms + SCHEME_OVERLAP_MS;
             return (ledger_time_ms >= end_ms).then_some(InvalidReason::ReplacedProofScheme);
@@ -151,6 +157,7 @@ pub(crate) fn find_expiry_ms(submission: &Submission) -> Option<u64> {
             .map(|trade| trade.order.body.expiry_ms.min(trade.quote.body.expiry_ms))
             .max(),
         Submission::Payment(payment) => Some(payment.body.expiry_ms),
+        Submission::Netting(netting) => Some(netting.body.expiry_ms),
         Submission::Bond(operation) => Some(operation.body.expiry_ms),
         Submission::Challenges(batch) => Some(batch.body.expiry_ms),
         Submission::Evidence(_) | Submission::Change(_) | Submission::StagedChange(_) => None,

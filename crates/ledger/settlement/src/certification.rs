@@ -88,8 +88,7 @@ impl Certifier {
         loop {
             let signatures =
                 (0..).zip(tally.signatures).filter_map(|(index, signature)| Some((index, signature?)));
-            let certificate =
-                CertifiedHeader { header, signatures: signatures.take(SETTLEMENT_QUORUM).collect() };
+            let certificate = CertifiedHeader::new(header, signatures.take(SETTLEMENT_QUORUM).collect());
             if certificate.signatures.len() < SETTLEMENT_QUORUM {
                 return None;
             }

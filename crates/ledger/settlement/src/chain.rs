@@ -1,7 +1,8 @@
 //! The recent consensus blocks: which are known, synced and finalized, and which must be fetched.
 //!
-//! A block enters the chain only when consensus, a certified header or a child names its digest. Until then a
-//! proposal waits in a small buffer of its sender, so a faulty peer can fill neither memory nor the log.
+//! A block enters the chain only when consensus, a certified header or a child names its digest, or as the first one
+//! that the current leader sends for its view. Any other proposal waits in a small buffer of its sender, so a faulty peer
+//! can fill neither memory nor the log.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},

@@ -17,11 +17,12 @@ mod mempool;
 mod message;
 mod node;
 mod node_set;
-mod pacer;
+mod pacing;
 mod peer_monitor;
 mod recovery;
 mod replica;
 mod slowdown;
+mod stage_timer;
 #[cfg(test)]
 mod test_support;
 
@@ -31,17 +32,17 @@ pub use history::{
     BlockProofs, ClientStopped, HistoryClient, HistoryMessage, HistoryStatus, PROOFS_DIRECTORY, Pack,
     PackError, list_pack_indexes, needs_proofs,
 };
-pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, Source, SubmissionRecord};
-pub use message::{PeerMessage, ReplicaMessage, SnapshotPart, VoteReport};
+pub use mempool::{Candidate, DisputeSubject, Lane, Round, RoundItem, RoundKind, Source, SubmissionRecord};
+pub use message::{PeerMessage, ReplicaMessage, SnapshotOffer, SnapshotPart, VoteReport};
 pub use node::{
     Marker, PENDING_DIRECTORY, StoppedNode, SubmissionLogEntry, run_settlement_node,
     run_settlement_node_until,
 };
 pub use node_set::NodeIndex;
+pub use pacing::{IDLE_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS};
 pub use recovery::{Recovery, Seal, SealedState};
 pub use replica::{
-    BLOCK_INTERVAL_MS, BlockLogCommand, Command, Effects, IDLE_BLOCK_INTERVAL_MS, Input, Job,
-    MAX_CLOCK_SKEW_MS, Now, RecoveredState, Replica, ReplicaConfig, ReplicaRecovery, StoreCommand,
-    SubmissionLogCommand,
+    BlockLogCommand, Command, Effects, Input, Job, MAX_CLOCK_SKEW_MS, Now, RecoveredState, Replica,
+    ReplicaConfig, ReplicaRecovery, StoreCommand, SubmissionLogCommand,
 };
 pub use slowdown::Slowdown;

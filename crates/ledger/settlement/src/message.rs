@@ -48,9 +48,16 @@ pub enum PeerMessage {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SnapshotPart {
-    Certificate(CertifiedHeader),
+    Offer(SnapshotOffer),
     Chunk(SnapshotChunk),
     End,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOffer {
+    pub certificate: CertifiedHeader,
+    /// The chunks hold at most this many rows in all.
+    pub max_row_count: u64,
 }
 
 impl Message for PeerMessage {

@@ -29,6 +29,14 @@ impl NodeSet {
         self.0.count_ones() as usize
     }
 
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn filter(self, predicate: impl Fn(NodeIndex) -> bool) -> Self {
+        self.iter_after(0).filter(|&index| predicate(index)).collect()
+    }
+
     /// Returns the members in cyclic order, starting after `index`.
     pub fn iter_after(self, index: NodeIndex) -> impl Iterator<Item = NodeIndex> {
         (1..=SETTLEMENT_NODE_COUNT)
@@ -41,5 +49,11 @@ impl NodeSet {
         let mut peers = Self::ALL;
         peers.remove(own_index);
         peers
+    }
+}
+
+impl FromIterator<NodeIndex> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeIndex>>(indexes: I) -> Self {
+        Self(indexes.into_iter().fold(0, |bits, index| bits | 1 << index))
     }
 }

@@ -9,7 +9,7 @@ use vireo_protocol::limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETT
 
 use crate::{
     node_set::{NodeIndex, NodeSet},
-    pacer::MeanDuration,
+    stage_timer::MeanDuration,
 };
 
 /// A longer lag counts as this, so a peer that has recovered is prompt again within about 12 blocks.
@@ -81,11 +81,12 @@ impl PeerMonitor {
         slow_peers
     }
 
-    /// Returns whether the rest of a quorum has sent messages more than `timeout_ms` after the last one of `peer`.
-    pub fn is_silent(&self, peer: NodeIndex, timeout_ms: u64) -> bool {
-        let deadline_ms = self.peers[peer].last_message_at_ms + timeout_ms;
-        self.peers.iter().filter(|other| other.last_message_at_ms > deadline_ms).count()
-            >= SETTLEMENT_QUORUM - 1
+    /// Returns the peers, at most five, after whose last message the rest of a quorum has sent messages for over `timeout_ms`.
+    pub fn list_silent_peers(&self, timeout_ms: u64) -> NodeSet {
+        let mut times_ms = self.peers.map(|peer| peer.last_message_at_ms);
+        let quorum_ms = *times_ms.select_nth_unstable(SETTLEMENT_NODE_COUNT - (SETTLEMENT_QUORUM - 1)).1;
+        NodeSet::from_peers_of(self.own_index)
+            .filter(|peer| self.peers[peer].last_message_at_ms + timeout_ms < quorum_ms)
     }
 }
 

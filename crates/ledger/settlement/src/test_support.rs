@@ -8,7 +8,8 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_ledger_rules::ClaimSummary;
-use vireo_protocol::{BondBalance, Nullifier};
+use vireo_ledger_rules::{BlockInput, Ledger, MemoryStorage, derive_submission_unchecked};
+use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Nullifier, Receipt};
 
 pub use self::fixtures::*;
 use crate::{Block, Candidate, LedgerHints, chain::ChainBase, parse_submission};
@@ -70,4 +71,24 @@ impl LedgerHints for TestHints {
 pub fn create_replacement() -> Candidate {
     let encoded = sign_replacement(&create_genesis(), 15, 16, ["host:1", "host:2"].map(String::from));
     parse_submission(&create_genesis(), &TestHints::default(), &encoded).unwrap()
+}
+
+/// Returns the receipt of a first block that holds only a replacement. `use_input` takes that block's input.
+#[expect(clippy::disallowed_methods, reason = "the submissions are test data")]
+pub fn certify_replacement(use_input: impl FnOnce(BlockInput)) -> Vec<Arc<Receipt>> {
+    let genesis = create_genesis();
+    let submissions =
+        [derive_submission_unchecked(&genesis, &create_replacement().submission).unwrap().into()];
+    let input = BlockInput {
+        block_digest: create_digest(1),
+        wall_time_ms: 1,
+        certified_height: 0,
+        submissions: &submissions,
+    };
+    use_input(input);
+    let executed = Ledger::new(create_genesis(), MemoryStorage::default()).execute_block(input).unwrap();
+    let digest = executed.header.compute_digest(genesis.get_network_id());
+    let signatures = (5..16).map(|index| (index, create_node_key(index.into()).sign(&digest))).collect();
+    let certificate = CertifiedHeader::new(executed.header, signatures);
+    CertifiedBlock { certificate, records: executed.records }.list_change_receipts()
 }

@@ -10,13 +10,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_protocol::{CertifiedBlock, CertifiedHeader, Stream, wire::encode};
+use vireo_protocol::{CertifiedBlock, Stream};
 use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader};
 
 use crate::{
     StoreOptions,
+    certificates::append_permanent_certificate,
     codec::RecordEncoder,
-    entry::Entry,
     error::{Result, StoreError},
     history::{BlockLocation, RecordPosition, StreamTail},
     tables::{ONLY_KEY, Table, Tables, WriteBatch},
@@ -86,14 +86,16 @@ impl Backfill {
     pub fn add_blocks(&mut self, blocks: &[CertifiedBlock]) -> Result<()> {
         for block in blocks {
             let Some(height) = self.get_next_height() else { break };
-            let CertifiedHeader { header, signatures } = block.certificate.clone();
+            let header = block.certificate.header;
             if header.height != height {
                 return Err(StoreError::OutOfOrder { height: header.height, local_height: self.height });
             }
-            let location = BlockLocation {
-                block: self.encoder.append_block(&mut self.log, header, &block.records)?.0,
-                certificate: self.log.append(&encode(&Entry::Certificate { height, signatures }), height)?,
-            };
+            let (position, _) =
+                self.encoder.append_block(&mut self.log, &self.shared.network_id, header, &block.records)?;
+            let location = BlockLocation::new(
+                position,
+                append_permanent_certificate(&mut self.log, &block.certificate)?,
+            );
             self.batch.insert(Table::Blocks, &height.to_be_bytes(), &location);
             for (index, record) in (0..).zip(&block.records) {
                 for (stream, first_sequence) in record.list_positions() {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::Signature;
-use vireo_protocol::{Configuration, Header, NetworkId};
+use vireo_protocol::{Configuration, Header, IdleBlock, NetworkId};
 
 use crate::{
     codec::CompressedRecords,
@@ -10,7 +10,9 @@ use crate::{
 };
 
 /// The version of the log's entries and of the tables' rows.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+/// Version 2 differs only in that it has no [`Entry::IdleBlock`], and a certificate for every block.
+const MIN_FORMAT_VERSION: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Format {
@@ -25,7 +27,7 @@ impl Format {
 
     pub fn check(&self, configuration: &Configuration) -> Result<()> {
         let expected = Self::new(configuration);
-        if self.version != expected.version {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&self.version) {
             return Err(StoreError::UnsupportedVersion { expected: expected.version, actual: self.version });
         }
         if self.network_id != expected.network_id {
@@ -43,13 +45,16 @@ pub enum Entry {
         header: Header,
         records: CompressedRecords,
     },
-    /// Follows the block at `height`, and possibly later blocks too.
+    /// Follows the block at `height`, and possibly later blocks too. It also certifies the blocks directly before
+    /// that one which do not [need their own signatures](Header::needs_own_signatures).
     Certificate {
         height: u64,
         signatures: Vec<(u8, Signature)>,
     },
     /// Keys and asset ids that later blocks copy.
     Dictionary(Vec<u8>),
+    /// The child of the log's previous block. Neither has records.
+    IdleBlock(IdleBlock),
 }
 
 impl Entry {

@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf};
 
 use vireo_ledger_rules::LedgerError;
+use vireo_lsm::TreeError;
 use vireo_protocol::{LedgerFork, NetworkId};
 use vireo_runtime::{FileError, LogError};
 
@@ -29,6 +30,8 @@ pub enum StoreError {
     Diverged { height: u64, cause: &'static str },
     #[error(transparent)]
     Fork(#[from] LedgerFork),
+    #[error(transparent)]
+    UnsupportedRules(vireo_protocol::UnsupportedRules),
     #[error("cannot import a snapshot into {path}, which already holds a store")]
     AlreadyExists { path: PathBuf },
     /// The fault is the sender's. The import must be discarded, and may start again from another peer.
@@ -44,6 +47,17 @@ impl From<LedgerError<lsm_tree::Error>> for StoreError {
             LedgerError::Storage(source) => Self::Tables(source),
             LedgerError::WrongParent { height, local_height } => Self::OutOfOrder { height, local_height },
             LedgerError::Diverged { height, cause } => Self::Diverged { height, cause },
+            LedgerError::UnsupportedRules(rules) => Self::UnsupportedRules(rules),
+        }
+    }
+}
+
+impl From<TreeError> for StoreError {
+    fn from(error: TreeError) -> Self {
+        match error {
+            TreeError::Io { path, source } => Self::Io { path, source },
+            TreeError::Corrupt(_) => Self::Corrupt(error.to_string()),
+            TreeError::Tree(source) => Self::Tables(source),
         }
     }
 }

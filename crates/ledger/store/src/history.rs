@@ -19,8 +19,10 @@ use crate::tables::{Table, WriteBatch};
 const MAX_RECENT_BYTES: usize = 32 << 20;
 /// What a block counts towards a byte limit besides its records.
 pub(crate) const BLOCK_OVERHEAD_BYTES: usize = 1 << 10;
-/// The number of latest heights at which the node can confirm another node's state values.
-const RECENT_TREE_COUNT: usize = 100;
+/// The numbers of latest heights at which the node can confirm another node's state values. Within these bounds they
+/// cover [`RECENT_TREE_SPAN_MS`], so that frequent blocks do not shorten a distant reader's time to ask.
+const RECENT_TREE_COUNTS: RangeInclusive<usize> = 100..=400;
+const RECENT_TREE_SPAN_MS: u64 = 8_000;
 const MAX_POSITIONS_PER_CHUNK: usize = 256;
 
 /// A certified block, ready to prove any of its records.
@@ -35,7 +37,18 @@ pub(crate) struct Block {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockLocation {
     pub block: LogPosition,
+    /// Equals `block` if the log has no certificate of this height.
     pub certificate: LogPosition,
+}
+
+impl BlockLocation {
+    pub fn new(block: LogPosition, certificate: Option<LogPosition>) -> Self {
+        Self { block, certificate: certificate.unwrap_or(block) }
+    }
+
+    pub fn find_certificate(self) -> Option<LogPosition> {
+        Some(self.certificate).filter(|&position| position != self.block)
+    }
 }
 
 /// Positions sort in ledger order.
@@ -102,12 +115,12 @@ impl StreamTail {
 pub(crate) struct History {
     /// The certificate of the latest block, if there is one.
     pub certificate: Option<Arc<CertifiedHeader>>,
-    /// The state after each of the latest blocks, oldest first. They share their unchanged subtrees.
-    recent_trees: VecDeque<StateTree>,
+    /// The ledger time and the state after each of the latest blocks, oldest first. They share their unchanged subtrees.
+    recent_trees: VecDeque<(u64, StateTree)>,
     /// Has an entry for every stream with a record, so that a poll costs one lookup for each cursor.
     pub streams: HashMap<Stream, StreamTail>,
-    /// The locations of the latest blocks, oldest first.
-    locations: VecDeque<BlockLocation>,
+    /// The locations of the latest blocks, oldest first. Each read checks a reader's header against a certificate.
+    locations: VecDeque<(BlockLocation, Arc<CertifiedHeader>)>,
     /// The latest blocks, oldest first.
     recent_blocks: VecDeque<Arc<Block>>,
     recent_bytes: usize,
@@ -122,10 +135,11 @@ impl History {
             }
             _ => None,
         });
+        let ledger_time_ms = certificate.as_ref().map_or(0, |certificate| certificate.header.ledger_time_ms);
         Self {
             certificate: certificate.map(Arc::new),
             streams: streams.collect(),
-            recent_trees: [tree].into(),
+            recent_trees: [(ledger_time_ms, tree)].into(),
             locations: VecDeque::new(),
             recent_blocks: VecDeque::new(),
             recent_bytes: 0,
@@ -141,11 +155,18 @@ impl History {
     }
 
     pub fn get_recent_tree(&self, height: u64) -> Option<StateTree> {
-        self.get_by_height(&self.recent_trees, height).cloned()
+        self.get_by_height(&self.recent_trees, height).map(|(_, tree)| tree.clone())
     }
 
     pub fn get_location(&self, height: u64) -> Option<BlockLocation> {
-        self.get_by_height(&self.locations, height).copied()
+        self.get_by_height(&self.locations, height).map(|(location, _)| *location)
+    }
+
+    pub fn get_recent_certificate(&self, height: u64) -> Option<Arc<CertifiedHeader>> {
+        let indexed = self.get_by_height(&self.locations, height).map(|(_, certificate)| certificate);
+        (indexed.or_else(|| Some(&self.get_by_height(&self.recent_blocks, height)?.certificate)))
+            .or(self.certificate.as_ref().filter(|latest| latest.header.height == height))
+            .cloned()
     }
 
     /// Appends the next block. `tree` is the state after it.
@@ -157,11 +178,8 @@ impl History {
             }
         }
         self.certificate = Some(block.certificate.clone());
-        if self.recent_trees.len() == RECENT_TREE_COUNT {
-            self.recent_trees.pop_front();
-        }
-        self.recent_trees.push_back(tree);
-        self.locations.push_back(location);
+        self.append_tree(block.certificate.header.ledger_time_ms, tree);
+        self.locations.push_back((location, block.certificate.clone()));
         self.recent_bytes += block.byte_count;
         while self.recent_bytes > MAX_RECENT_BYTES
             && let Some(oldest) = self.recent_blocks.pop_front()
@@ -169,6 +187,15 @@ impl History {
             self.recent_bytes -= oldest.byte_count;
         }
         self.recent_blocks.push_back(Arc::new(block));
+    }
+
+    fn append_tree(&mut self, ledger_time_ms: u64, tree: StateTree) {
+        self.recent_trees.push_back((ledger_time_ms, tree));
+        let old_count =
+            self.recent_trees.partition_point(|(time_ms, _)| time_ms + RECENT_TREE_SPAN_MS < ledger_time_ms);
+        let retained_count = (self.recent_trees.len() - old_count)
+            .clamp(*RECENT_TREE_COUNTS.start(), *RECENT_TREE_COUNTS.end());
+        self.recent_trees.drain(..self.recent_trees.len().saturating_sub(retained_count));
     }
 
     /// Adds the index rows of the blocks at `heights`, which must not have been pruned.
@@ -200,5 +227,20 @@ impl History {
     fn get_by_height<'a, T>(&self, items: &'a VecDeque<T>, height: u64) -> Option<&'a T> {
         let age = usize::try_from(self.get_height().checked_sub(height)?).ok()?;
         items.iter().nth_back(age)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retain_the_states_of_eight_seconds_within_the_bounds_on_their_count() {
+        for (block_interval_ms, expected_count) in [(1, 400), (25, 321), (500, 100)] {
+            let mut history = History::new(None, StateTree::default());
+            (1..=1_000)
+                .for_each(|height| history.append_tree(height * block_interval_ms, StateTree::default()));
+            assert_eq!(history.recent_trees.len(), expected_count, "block_interval_ms {block_interval_ms}");
+        }
     }
 }

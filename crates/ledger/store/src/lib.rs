@@ -1,9 +1,10 @@
 //! A settlement node's durable ledger state, receipts and read service.
 //!
 //! ```text
-//! directory/log       every block's records and certificate, written once and kept for ever
-//! directory/backfill  the same for the blocks up to the snapshot, if the store began with one
-//! directory/tables    notes, nullifiers, claims, the state tree and the indexes, as of the last checkpoint
+//! directory/log           every block's records and certificate, written once and kept for ever
+//! directory/backfill      the same for the blocks up to the snapshot, if the store began with one
+//! directory/certificates  those of the latest blocks without records, until a descendant certifies them in the log
+//! directory/tables        notes, nullifiers, claims, the state tree and the indexes, as of the last checkpoint
 //! ```
 //!
 //! The log is the source of truth and the write-ahead log, so a block costs one append and one sync. Changes to
@@ -13,8 +14,10 @@
 
 mod backfill;
 mod cache;
+mod certificates;
 mod checkpoint;
 mod codec;
+mod empty_blocks;
 mod entry;
 mod error;
 mod history;
@@ -29,6 +32,7 @@ mod tables;
 mod writer;
 
 pub use backfill::Backfill;
+pub use certificates::RECENT_CERTIFICATES_DIRECTORY;
 pub use codec::{CompressedRecords, RecordDecoder};
 pub use entry::{Entry as LedgerLogEntry, Format};
 pub use error::StoreError;

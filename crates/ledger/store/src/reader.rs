@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use vireo_crypto::PublicKey;
 use vireo_ledger_rules::ClaimSummary;
 use vireo_protocol::{BondBalance, CertifiedBlock, CertifiedHeader, Header, Nullifier, build_record_tree};
@@ -10,7 +11,7 @@ use crate::{
     codec::{CompressedRecords, RecordDecoder},
     entry::Entry,
     error::{Result, StoreError},
-    history::{BLOCK_OVERHEAD_BYTES, Block},
+    history::{BLOCK_OVERHEAD_BYTES, Block, BlockLocation},
     tables::Table,
     writer::SharedState,
 };
@@ -23,11 +24,13 @@ pub struct StoreReader {
     pub(crate) shared: Arc<SharedState>,
     log: RecordDecoder,
     backfill_log: RecordDecoder,
+    /// Those of the blocks without records that were read last. Most readers continue with the next height.
+    pub(crate) restored_certificates: Arc<Mutex<Vec<Arc<CertifiedHeader>>>>,
 }
 
 impl StoreReader {
     pub(crate) fn new(shared: Arc<SharedState>, log: RecordDecoder, backfill_log: RecordDecoder) -> Self {
-        Self { shared, log, backfill_log }
+        Self { shared, log, backfill_log, restored_certificates: Arc::default() }
     }
 
     /// Returns the latest synced certificate.
@@ -46,11 +49,10 @@ impl StoreReader {
     }
 
     pub fn read_certificate(&self, height: u64) -> Result<Option<Arc<CertifiedHeader>>> {
-        if let Some(block) = self.shared.history.read().get_recent_block(height) {
-            return Ok(Some(block.certificate.clone()));
+        if let Some(certificate) = self.shared.history.read().get_recent_certificate(height) {
+            return Ok(Some(certificate));
         }
-        let snapshot_certificate = self.get_certificate().filter(|latest| latest.header.height == height);
-        Ok(self.read_entries(height)?.map(|(certificate, _)| Arc::new(certificate)).or(snapshot_certificate))
+        Ok(self.read_entries(height)?.map(|(certificate, _)| certificate))
     }
 
     /// Returns the lowest certified height that is yet to be backfilled, if there is one.
@@ -85,39 +87,65 @@ impl StoreReader {
             return Ok(Some(block));
         }
         let Some((certificate, records)) = self.read_entries(height)? else { return Ok(None) };
-        let byte_count = records.uncompressed_bytes as usize + BLOCK_OVERHEAD_BYTES;
-        let records = self.get_log(height).decompress(&records)?;
+        let byte_count =
+            records.as_ref().map_or(0, |records| records.uncompressed_bytes as usize) + BLOCK_OVERHEAD_BYTES;
+        let records = records.map_or(Ok(Vec::new()), |records| self.get_log(height).decompress(&records))?;
         let record_tree = build_record_tree(&records);
         if certificate.header.record_root != record_tree.get_root() {
             return Err(create_missing_error(height));
         }
-        Ok(Some(Arc::new(Block { certificate: Arc::new(certificate), records, record_tree, byte_count })))
+        Ok(Some(Arc::new(Block { certificate, records, record_tree, byte_count })))
     }
 
     fn get_log(&self, height: u64) -> &RecordDecoder {
         if height <= self.shared.snapshot_height { &self.backfill_log } else { &self.log }
     }
 
-    fn read_entries(&self, height: u64) -> Result<Option<(CertifiedHeader, CompressedRecords)>> {
+    /// Returns the certificate of `height` and its records, which are `None` if the log omits them since there are none.
+    fn read_entries(&self, height: u64) -> Result<Option<(Arc<CertifiedHeader>, Option<CompressedRecords>)>> {
+        let Some((location, entry)) = self.read_block_entry(height)? else { return Ok(None) };
+        if let Entry::Block { header, records } = entry
+            && let Some(certificate) = self.read_own_certificate(header, location)?
+        {
+            return Ok(Some((certificate, Some(records))));
+        }
+        Ok(self.restore_certificate(height)?.map(|certificate| (certificate, None)))
+    }
+
+    /// Returns the location of `height`, and its [`Entry::Block`] or [`Entry::IdleBlock`].
+    pub(crate) fn read_block_entry(&self, height: u64) -> Result<Option<(BlockLocation, Entry)>> {
         let recent_location = self.shared.history.read().get_location(height);
         let location = match recent_location {
             Some(location) => Some(location),
             None => self.shared.tables.get_row(Table::Blocks, &height.to_be_bytes())?,
         };
         let Some(location) = location else { return Ok(None) };
-        let log = self.get_log(height);
-        match (log.read_entry(location.block)?, log.read_entry(location.certificate)?) {
-            (Some(Entry::Block { header, records }), Some(Entry::Certificate { signatures, .. }))
-                if header.height == height =>
-            {
-                Ok(Some((CertifiedHeader { header, signatures }, records)))
+        match self.get_log(height).read_entry(location.block)? {
+            Some(entry @ Entry::IdleBlock(_)) => Ok(Some((location, entry))),
+            Some(entry @ Entry::Block { header, .. }) if header.height == height => {
+                Ok(Some((location, entry)))
             }
             _ => Err(create_missing_error(height)),
         }
     }
+
+    /// Returns `None` if the log holds no signatures of `header`, whose block is at `location`.
+    pub(crate) fn read_own_certificate(
+        &self,
+        header: Header,
+        location: BlockLocation,
+    ) -> Result<Option<Arc<CertifiedHeader>>> {
+        let Some(position) = location.find_certificate() else { return Ok(None) };
+        match self.get_log(header.height).read_entry(position)? {
+            Some(Entry::Certificate { signatures, .. }) => {
+                Ok(Some(CertifiedHeader::new(header, signatures).into()))
+            }
+            _ => Err(create_missing_error(header.height)),
+        }
+    }
 }
 
-fn create_missing_error(height: u64) -> StoreError {
+pub(crate) fn create_missing_error(height: u64) -> StoreError {
     StoreError::Corrupt(format!("the log does not hold the block at height {height}"))
 }
 

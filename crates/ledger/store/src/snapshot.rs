@@ -29,6 +29,8 @@ use crate::{
 pub const MAX_ROWS_PER_CHUNK: usize = 65_536;
 /// Bounds the memory that a lying peer can make an import use. An account has a few state entries.
 const MAX_STATE_ENTRIES: usize = 32 * MAX_ROWS_PER_CHUNK;
+/// About one file of the tables. Each write lists all earlier files, so smaller ones would make the import quadratic.
+const NULLIFIERS_PER_WRITE: usize = 6 * MAX_ROWS_PER_CHUNK;
 const IMPORT_DIRECTORY: &str = "import";
 
 /// A part of a snapshot. Claims, notes and nullifiers each ascend strictly across all chunks.
@@ -41,7 +43,7 @@ pub struct SnapshotChunk {
 }
 
 impl SnapshotChunk {
-    fn count_rows(&self) -> usize {
+    pub fn count_rows(&self) -> usize {
         self.claims.len() + self.notes.len() + self.nullifiers.len() + self.state_entries.len()
     }
 }
@@ -49,6 +51,7 @@ impl SnapshotChunk {
 /// Reads one checkpoint while the store moves on. Its files stay on disk until this is dropped.
 pub struct SnapshotExport {
     certificate: CertifiedHeader,
+    max_row_count: u64,
     rows: Box<dyn Iterator<Item = Result<(Slice, Slice)>> + Send>,
 }
 
@@ -65,13 +68,22 @@ impl StoreReader {
         };
         let rows = (tables.scan_range(Table::Claims.create_range_to(Table::State)))
             .chain(tables.scan_range(Table::Nullifiers.create_range_to(Table::Nullifiers)));
-        Ok(Some(SnapshotExport { certificate: summary.certificate, rows: Box::new(rows.fuse()) }))
+        Ok(Some(SnapshotExport {
+            certificate: summary.certificate,
+            max_row_count: tables.count_stored_rows(),
+            rows: Box::new(rows.fuse()),
+        }))
     }
 }
 
 impl SnapshotExport {
     pub fn get_certificate(&self) -> &CertifiedHeader {
         &self.certificate
+    }
+
+    /// Returns an upper bound on the rows of all chunks.
+    pub fn get_max_row_count(&self) -> u64 {
+        self.max_row_count
     }
 
     /// Returns the next chunk, of about [`MAX_RESULT_BYTES`] at most, or `None` after the last.
@@ -109,7 +121,12 @@ pub struct SnapshotImport {
     state_entry_count: usize,
     /// The last claim, note and nullifier so far.
     last_ids: [Option<Nullifier>; 3],
+    unwritten_nullifiers: Vec<Nullifier>,
     _directory_lock: DirectoryLock,
+}
+
+fn set_ids(batch: &mut WriteBatch, table: Table, ids: Vec<Nullifier>) {
+    batch.set_sorted_rows(table, ids.into_iter().map(|id| (id, Some(()))));
 }
 
 impl SnapshotImport {
@@ -139,6 +156,7 @@ impl SnapshotImport {
             tree: StateTree::default(),
             state_entry_count: 0,
             last_ids: [None; 3],
+            unwritten_nullifiers: Vec::new(),
             _directory_lock: directory_lock,
         })
     }
@@ -146,6 +164,9 @@ impl SnapshotImport {
     pub fn add_chunk(&mut self, chunk: SnapshotChunk) -> Result<()> {
         if chunk.count_rows() > MAX_ROWS_PER_CHUNK {
             return Err(self.create_error("a chunk has too many rows"));
+        }
+        if chunk.count_rows() == 0 {
+            return Err(self.create_error("a chunk is empty"));
         }
         self.state_entry_count += chunk.state_entries.len();
         if self.state_entry_count > MAX_STATE_ENTRIES {
@@ -162,11 +183,21 @@ impl SnapshotImport {
         self.set_hash.insert_all(chunk.nullifiers.iter().map(SetElement::ConsumedNullifier));
         let mut batch = WriteBatch::default();
         batch.set_sorted_rows(Table::Claims, claim_ids.into_iter().zip(chunk.claims.into_iter().map(Some)));
-        for (table, ids) in [(Table::Notes, chunk.notes), (Table::Nullifiers, chunk.nullifiers)] {
-            batch.set_sorted_rows(table, ids.into_iter().map(|id| (id, Some(()))));
+        set_ids(&mut batch, Table::Notes, chunk.notes);
+        self.unwritten_nullifiers.extend(chunk.nullifiers);
+        if self.unwritten_nullifiers.len() >= NULLIFIERS_PER_WRITE {
+            set_ids(&mut batch, Table::Nullifiers, std::mem::take(&mut self.unwritten_nullifiers));
         }
         self.tree = self.tree.update(chunk.state_entries);
         self.tables.write_batch(batch)
+    }
+
+    /// Returns the imported share of the nullifiers, which come last and outnumber the other rows. They are hashes in
+    /// ascending order, so the last one shows it.
+    pub fn estimate_progress(&self) -> f64 {
+        let [.., last_nullifier] = self.last_ids;
+        last_nullifier
+            .map_or(0.0, |id| f64::from(u16::from_be_bytes([id.0[0], id.0[1]])) / f64::from(u16::MAX))
     }
 
     /// Checks the state against the header and makes it the directory's store, ready for [`crate::Store::open`].
@@ -184,8 +215,9 @@ impl SnapshotImport {
         let position = log.append(&encode(&Entry::Format(format)), 0)?;
         log.sync()?;
 
-        let Self { directory, certificate, tables, set_hash, tree, .. } = self;
+        let Self { directory, certificate, tables, set_hash, tree, unwritten_nullifiers, .. } = self;
         let mut batch = WriteBatch::default();
+        set_ids(&mut batch, Table::Nullifiers, unwritten_nullifiers);
         BackfillProgress { snapshot_height: certificate.header.height, indexed_height: 0 }
             .add_row(&mut batch);
         Extent { height: certificate.header.height, synced_position: position }.add_row(&mut batch);

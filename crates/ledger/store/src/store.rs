@@ -2,14 +2,17 @@
 
 use std::{path::Path, sync::Arc};
 
+use vireo_crypto::Signature;
 use vireo_ledger_rules::{BlockInput, ExecutedBlock};
 use vireo_protocol::{CertifiedBlock, CertifiedHeader, Configuration, Header, LedgerFork, wire::encode};
-use vireo_runtime::{DirectoryLock, Log, LogOptions, LogPosition, LogReader, lock_directory};
+use vireo_runtime::{DirectoryLock, Log, LogEntry, LogOptions, LogPosition, LogReader, lock_directory};
 
 use crate::{
     Backfill, StoreReader,
+    certificates::{RecentCertificates, append_permanent_certificate},
     checkpoint::{Extent, LoadedCheckpoint},
     codec::{RecordDecoder, RecordEncoder},
+    empty_blocks::certify_ancestors,
     entry::{Entry, Format},
     error::{Result, StoreError},
     tables::{Tables, check_snapshot_tables},
@@ -40,6 +43,7 @@ impl Default for StoreOptions {
 pub struct Store {
     writer: Writer,
     log: Log,
+    recent_certificates: RecentCertificates,
     encoder: RecordEncoder,
     backfill: Option<Backfill>,
     /// Declared last, so that it is released last.
@@ -89,13 +93,7 @@ impl Store {
                     writer.finish_checkpoint()?;
                 }
                 last_position = Some(entry.position);
-                replay_entry(
-                    &mut writer,
-                    &decoder,
-                    checkpoint_height,
-                    Entry::decode(&entry.bytes)?,
-                    entry.position,
-                )
+                replay_entry(&mut writer, &decoder, checkpoint_height, entry)
             })?;
         if last_position < synced_position {
             let message = format!("the log ends before the checkpoint at height {checkpoint_height}");
@@ -105,12 +103,21 @@ impl Store {
             log.append(&encode(&Entry::Format(Format::new(&configuration))), 0)?;
             log.sync()?;
         }
+        // A torn or restored log may lack the blocks of some.
+        let recent_certificates = RecentCertificates::open(directory, |certificate| {
+            if writer.list_uncertified_headers().next() == Some(certificate.header) {
+                writer.add_certificate(certificate, None)?;
+            }
+            Ok(())
+        })?;
+        writer.publish_blocks();
         let (backfill_log, backfill) = Backfill::open(directory, writer.shared.clone(), options)?;
         let reader = StoreReader::new(writer.shared.clone(), decoder, RecordDecoder::new(backfill_log));
         Ok((
             Self {
                 writer,
                 log,
+                recent_certificates,
                 encoder: RecordEncoder::default(),
                 backfill,
                 _directory_lock: directory_lock,
@@ -150,7 +157,7 @@ impl Store {
     ///
     /// A certificate at or below [`Self::get_certified_height`] is ignored.
     pub fn add_certificate(&mut self, certificate: CertifiedHeader) -> Result<()> {
-        let CertifiedHeader { header, signatures } = certificate;
+        let header = certificate.header;
         let (height, local_height) = (header.height, self.get_certified_height());
         if height <= local_height {
             return Ok(());
@@ -170,9 +177,11 @@ impl Store {
                 cause: "the certified header differs from the executed one",
             });
         }
-        let entry = Entry::Certificate { height, signatures: signatures.clone() };
-        let position = self.log.append(&encode(&entry), height)?;
-        self.writer.add_certificate(height, signatures, position)
+        let position = append_permanent_certificate(&mut self.log, &certificate)?;
+        if position.is_none() {
+            self.recent_certificates.append_certificate(&certificate)?;
+        }
+        self.writer.add_certificate(certificate, position)
     }
 
     /// Adds a verified block at the height after [`Self::get_certified_height`], executed here or not.
@@ -192,6 +201,7 @@ impl Store {
     /// Makes every block and certificate durable, and then shows the certified blocks to readers.
     pub fn sync(&mut self) -> Result<()> {
         self.log.sync()?;
+        self.recent_certificates.sync(self.writer.get_certified_height())?;
         self.writer.publish_blocks();
         self.writer.start_checkpoint();
         Ok(())
@@ -224,8 +234,12 @@ impl Store {
 
     fn append_block(&mut self, executed: ExecutedBlock) -> Result<()> {
         self.writer.shared.record_counts.lock().add_records(&executed.records);
-        let (position, record_bytes) =
-            self.encoder.append_block(&mut self.log, executed.header, &executed.records)?;
+        let (position, record_bytes) = self.encoder.append_block(
+            &mut self.log,
+            &self.writer.shared.network_id,
+            executed.header,
+            &executed.records,
+        )?;
         self.writer.add_block(executed, record_bytes, position)
     }
 }
@@ -235,27 +249,48 @@ fn replay_entry(
     writer: &mut Writer,
     decoder: &RecordDecoder,
     checkpoint_height: u64,
-    entry: Entry,
-    position: LogPosition,
+    LogEntry { position, retention_key, bytes }: LogEntry,
 ) -> Result<()> {
-    match entry {
-        Entry::Format(format) => format.check(writer.ledger.get_configuration()),
-        Entry::Dictionary(_) => Ok(()),
+    let (header, records, record_bytes) = match Entry::decode(&bytes)? {
+        Entry::Format(format) => return format.check(writer.ledger.get_configuration()),
+        Entry::Dictionary(_) => return Ok(()),
         Entry::Block { header: Header { height, .. }, .. } | Entry::Certificate { height, .. }
             if height <= checkpoint_height =>
         {
-            Ok(())
+            return Ok(());
         }
-        Entry::Block { header, records: compressed } => {
-            let records = decoder.decompress(&compressed)?;
-            let record_tree = writer.ledger.apply_records(&header, &records)?;
-            let record_bytes = compressed.uncompressed_bytes as usize;
-            writer.add_block(ExecutedBlock { header, records, record_tree }, record_bytes, position)
-        }
+        Entry::IdleBlock(_) if retention_key <= checkpoint_height => return Ok(()),
         Entry::Certificate { height, signatures } => {
-            writer.add_certificate(height, signatures, position)?;
-            writer.publish_blocks();
-            Ok(())
+            return replay_certificate(writer, height, signatures, position);
         }
+        Entry::Block { header, records } => {
+            (header, decoder.decompress(&records)?, records.uncompressed_bytes as usize)
+        }
+        Entry::IdleBlock(block) => {
+            (block.create_header(&writer.shared.network_id, writer.ledger.get_header()), Vec::new(), 0)
+        }
+    };
+    let record_tree = writer.ledger.apply_records(&header, &records)?;
+    writer.add_block(ExecutedBlock { header, records, record_tree }, record_bytes, position)
+}
+
+/// Certifies the block at `height`, and those before it that do not need their own signatures.
+fn replay_certificate(
+    writer: &mut Writer,
+    height: u64,
+    signatures: Vec<(u8, Signature)>,
+    position: LogPosition,
+) -> Result<()> {
+    let mut headers =
+        Vec::from_iter(writer.list_uncertified_headers().take_while(|header| header.height <= height));
+    let signed_header = (headers.pop_if(|header| header.height == height))
+        .filter(|_| !headers.iter().any(Header::needs_own_signatures))
+        .ok_or(StoreError::OutOfOrder { height, local_height: writer.get_certified_height() })?;
+    let certificate = CertifiedHeader::new(signed_header, signatures);
+    for ancestor_certificate in certify_ancestors(&headers, &certificate) {
+        writer.add_certificate(ancestor_certificate, None)?;
     }
+    writer.add_certificate(certificate, Some(position))?;
+    writer.publish_blocks();
+    Ok(())
 }

@@ -7,26 +7,12 @@
 //! atomic and durable. The permanent tree goes first, so a crash leaves it ahead at worst, and replaying the log
 //! then adds the same rows again. `journal/state-storage.md` has the measurements behind the settings.
 
-use std::{
-    collections::BTreeMap,
-    fs, io,
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, fs, io, ops::RangeInclusive, path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, SeqNo,
-    SequenceNumberCounter, Slice,
-    checksum::ChecksummedWriter,
-    compaction::Leveled,
-    config::{
-        BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry,
-        PartitioningPolicy, PinningPolicy,
-    },
-};
+use lsm_tree::Slice;
 use parking_lot::{Mutex, MutexGuard};
+use vireo_lsm::{Tree, TreeFile, TreeSettings, verify_tree};
 use vireo_protocol::{Nullifier, wire::encode};
 use vireo_runtime::{create_private_directory, sync_directory};
 
@@ -36,30 +22,22 @@ use crate::{
     store::TABLES_DIRECTORY,
 };
 
-const DATA_BLOCK_BYTES: u32 = 4 << 10;
-const FILE_BYTES: u64 = 16 << 20;
-/// The number of checkpoints that accumulate before they are merged into the first level.
-const MAX_UNMERGED_RUNS: u8 = 8;
-/// Enough for 64 GiB of tables.
-const MAX_OPEN_FILES: usize = 4096;
-/// The file in which lsm-tree names the list of a tree's tables.
-const CURRENT_VERSION_FILE: &str = "current";
+const LIVE_DIRECTORY: &str = "live";
+const PERMANENT_DIRECTORY: &str = "permanent";
 
 /// The key of a table that has one row.
 pub(crate) const ONLY_KEY: u8 = 0;
 
-struct TreeSettings {
-    directory_name: &'static str,
-    cache_bytes: u64,
-    filter_bits_per_key: f32,
-}
-
-const LIVE_SETTINGS: TreeSettings =
-    TreeSettings { directory_name: "live", cache_bytes: 32 << 20, filter_bits_per_key: 10.0 };
+const LIVE_SETTINGS: TreeSettings = TreeSettings {
+    cache_bytes: 32 << 20,
+    filter_bits_per_key: 10.0,
+    pins_filters: true,
+    max_unmerged_run_count: 8,
+};
 
 /// Almost every lookup is of an absent key, and a false positive reads the disk.
 const PERMANENT_SETTINGS: TreeSettings =
-    TreeSettings { directory_name: "permanent", cache_bytes: 16 << 20, filter_bits_per_key: 14.0 };
+    TreeSettings { cache_bytes: 16 << 20, filter_bits_per_key: 14.0, ..LIVE_SETTINGS };
 
 /// The numbers are part of the disk format. [`Table::Nullifiers`] and the later tables are in the permanent tree.
 #[derive(Clone, Copy, Debug)]
@@ -157,7 +135,7 @@ impl WriteBatch {
     }
 }
 
-/// Fails if the store in `store_directory` began with a snapshot, and a tree has no [`CURRENT_VERSION_FILE`]. The log
+/// Fails if the store in `store_directory` began with a snapshot, and a tree has no [`TreeFile::Current`]. The log
 /// of such a store cannot rebuild its tables.
 pub(crate) fn check_snapshot_tables(store_directory: &Path) -> Result<()> {
     let exists =
@@ -165,8 +143,8 @@ pub(crate) fn check_snapshot_tables(store_directory: &Path) -> Result<()> {
     if !exists(&store_directory.join(BACKFILL_DIRECTORY))? {
         return Ok(());
     }
-    for TreeSettings { directory_name, .. } in [LIVE_SETTINGS, PERMANENT_SETTINGS] {
-        let path = store_directory.join(TABLES_DIRECTORY).join(directory_name).join(CURRENT_VERSION_FILE);
+    for name in [LIVE_DIRECTORY, PERMANENT_DIRECTORY] {
+        let path = TreeFile::Current.get_path(&store_directory.join(TABLES_DIRECTORY).join(name));
         if !exists(&path)? {
             let cause = "and a log that starts after a snapshot cannot rebuild the tables";
             return Err(StoreError::Corrupt(format!("{} is missing, {cause}", path.display())));
@@ -175,11 +153,13 @@ pub(crate) fn check_snapshot_tables(store_directory: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Empties both trees if either has no [`CURRENT_VERSION_FILE`], so that the log rebuilds them. lsm-tree would treat
+/// Empties both trees if either has no [`TreeFile::Current`], so that the log rebuilds them. lsm-tree would treat
 /// that tree as new, and then fail to create a table whose file still exists.
 fn discard_unlisted_tables(directory: &Path) -> io::Result<()> {
-    let trees = [LIVE_SETTINGS, PERMANENT_SETTINGS].map(|settings| directory.join(settings.directory_name));
-    if fs::exists(trees[0].join(CURRENT_VERSION_FILE))? && fs::exists(trees[1].join(CURRENT_VERSION_FILE))? {
+    let trees = [LIVE_DIRECTORY, PERMANENT_DIRECTORY].map(|name| directory.join(name));
+    if fs::exists(TreeFile::Current.get_path(&trees[0]))?
+        && fs::exists(TreeFile::Current.get_path(&trees[1]))?
+    {
         return Ok(());
     }
     let ignore_absence = |result: io::Result<()>| match result {
@@ -187,125 +167,21 @@ fn discard_unlisted_tables(directory: &Path) -> io::Result<()> {
         result => result,
     };
     for tree in trees {
-        ignore_absence(fs::remove_file(tree.join(CURRENT_VERSION_FILE)))?;
-        ignore_absence(fs::remove_dir_all(tree.join("tables")))?;
+        ignore_absence(fs::remove_file(TreeFile::Current.get_path(&tree)))?;
+        ignore_absence(fs::remove_dir_all(tree.join(vireo_lsm::TABLES_DIRECTORY)))?;
         ignore_absence(sync_directory(&tree))?;
     }
     Ok(())
-}
-
-/// Checks the file that lists a tree's tables against the checksum that lsm-tree records but does not verify. It would
-/// delete each table that a damaged list omits. Returns that file's path, if the tree has one.
-fn verify_version_file(directory: &Path) -> Result<Option<PathBuf>> {
-    let path = directory.join(CURRENT_VERSION_FILE);
-    let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(|source| StoreError::Io { path: path.clone(), source })?,
-    };
-    let (version, checksum, _checksum_type): (u64, u128, u8) = decode(&path.to_string_lossy(), &bytes)?;
-    let path = directory.join(format!("v{version}"));
-    verify_checksum(path.clone(), checksum).map(|()| Some(path))
-}
-
-fn verify_checksum(path: PathBuf, checksum: u128) -> Result<()> {
-    let mut hasher = ChecksummedWriter::new(io::sink());
-    match fs::File::open(&path).and_then(|mut file| io::copy(&mut file, &mut hasher)) {
-        Ok(_) if hasher.checksum().into_u128() == checksum => Ok(()),
-        Ok(_) => Err(StoreError::Corrupt(format!("{} does not match its checksum", path.display()))),
-        Err(source) => Err(StoreError::Io { path, source }),
-    }
-}
-
-/// Returns the id and the checksum of each table in lsm-tree's version file `path`.
-///
-/// lsm-tree shows them only by opening the tree, which deletes its unlisted files.
-fn list_table_checksums(path: &Path) -> io::Result<Vec<(u64, u128)>> {
-    let archive = sfa::Reader::new(path).map_err(io::Error::other)?;
-    let mut reader = archive.toc().section(b"tables").ok_or(io::ErrorKind::InvalidData)?.buf_reader(path)?;
-    let mut checksums = Vec::new();
-    for _level in 0..u8::deserialize_reader(&mut reader)? {
-        for _run in 0..u8::deserialize_reader(&mut reader)? {
-            let tables = Vec::<(u64, u8, u128, SeqNo)>::deserialize_reader(&mut reader)?;
-            checksums.extend(tables.into_iter().map(|(id, _checksum_type, checksum, _)| (id, checksum)));
-        }
-    }
-    Ok(checksums)
 }
 
 /// Checks that the store in `store_directory` has the tables that it needs, each with its checksum. It writes no file.
 pub fn verify_tables(store_directory: &Path) -> Result<()> {
     check_snapshot_tables(store_directory)?;
     let directory = store_directory.join(TABLES_DIRECTORY);
-    for tree in [LIVE_SETTINGS, PERMANENT_SETTINGS].map(|settings| directory.join(settings.directory_name)) {
-        // The store rebuilds a tree without one from its log.
-        let Some(path) = verify_version_file(&tree)? else { continue };
-        for (id, checksum) in list_table_checksums(&path).map_err(|source| StoreError::Io { path, source })? {
-            verify_checksum(tree.join("tables").join(id.to_string()), checksum)?;
-        }
-    }
-    Ok(())
-}
-
-#[derive(Clone)]
-struct Tree {
-    tree: AnyTree,
-    sequence_counter: SequenceNumberCounter,
-    strategy: Arc<Leveled>,
-}
-
-impl Tree {
-    fn open(directory: &Path, settings: &TreeSettings) -> Result<Self> {
-        let sequence_counter = SequenceNumberCounter::default();
-        let filter =
-            FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(settings.filter_bits_per_key));
-        let directory = directory.join(settings.directory_name);
-        verify_version_file(&directory)?;
-        // Ingested files use the settings of level 1 and are never pinned, so their filters are partitioned to
-        // fit the cache. Deeper filters stay in memory, so that a new nullifier rarely reads the disk.
-        let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(settings.cache_bytes)))
-            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
-            .data_block_size_policy(BlockSizePolicy::all(DATA_BLOCK_BYTES))
-            .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
-            .filter_policy(FilterPolicy::all(filter))
-            .filter_block_partitioning_policy(PartitioningPolicy::new([true, true, false]))
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_partitioning_policy(PartitioningPolicy::all(true))
-            .open()?;
-        sequence_counter.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        let strategy =
-            Leveled::default().with_l0_threshold(MAX_UNMERGED_RUNS).with_table_target_size(FILE_BYTES);
-        Ok(Self { tree, sequence_counter, strategy: Arc::new(strategy) })
-    }
-
-    /// Writes `rows`, which are sorted, atomically and durably.
-    fn ingest_rows(&self, rows: impl Iterator<Item = Row>) -> Result<()> {
-        let mut rows = rows.peekable();
-        if rows.peek().is_none() {
-            return Ok(());
-        }
-        let mut ingestion = self.tree.ingestion()?;
-        for (key, value) in rows {
-            match value {
-                Some(value) => ingestion.write(key, value)?,
-                None => ingestion.write_tombstone(key)?,
-            }
-        }
-        Ok(ingestion.finish()?)
-    }
-
-    /// Merges runs until every level is within its size.
-    fn merge_runs(&self) -> Result<()> {
-        loop {
-            // A compaction that changes the tree takes a sequence number. Every read is of the latest version
-            // and keeps its files open, so the watermark lets older values and files go at once.
-            let sequence = self.sequence_counter.get();
-            self.tree.compact(self.strategy.clone(), SeqNo::MAX)?;
-            if self.sequence_counter.get() == sequence {
-                return Ok(());
-            }
-        }
-    }
+    // The store rebuilds an absent tree from its log.
+    Ok([LIVE_DIRECTORY, PERMANENT_DIRECTORY]
+        .iter()
+        .try_for_each(|name| verify_tree(&directory.join(name)))?)
 }
 
 #[derive(Clone)]
@@ -324,8 +200,8 @@ impl Tables {
             .and_then(|()| discard_unlisted_tables(directory))
             .map_err(|source| StoreError::Io { path: directory.to_owned(), source })?;
         let tables = Self {
-            live: Tree::open(directory, &LIVE_SETTINGS)?,
-            permanent: Tree::open(directory, &PERMANENT_SETTINGS)?,
+            live: Tree::open(&directory.join(LIVE_DIRECTORY), &LIVE_SETTINGS)?,
+            permanent: Tree::open(&directory.join(PERMANENT_DIRECTORY), &PERMANENT_SETTINGS)?,
             write_lock: Arc::default(),
             ingestion_lock: Arc::default(),
         };
@@ -333,23 +209,23 @@ impl Tables {
         Ok(tables)
     }
 
-    fn get_tree(&self, key: &[u8]) -> &AnyTree {
-        if is_permanent(key) { &self.permanent.tree } else { &self.live.tree }
+    fn get_tree(&self, key: &[u8]) -> &Tree {
+        if is_permanent(key) { &self.permanent } else { &self.live }
     }
 
     pub fn contains_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<bool> {
         let key = table.create_id_key(id);
-        self.get_tree(&key).contains_key(key, SeqNo::MAX)
+        self.get_tree(&key).contains_key(&key)
     }
 
     pub fn get_by_id(&self, table: Table, id: &Nullifier) -> lsm_tree::Result<Option<Slice>> {
         let key = table.create_id_key(id);
-        self.get_tree(&key).get(key, SeqNo::MAX)
+        self.get_tree(&key).get_value(&key)
     }
 
     pub fn get_row<T: BorshDeserialize>(&self, table: Table, key: &impl BorshSerialize) -> Result<Option<T>> {
         let key = table.create_key(key);
-        let value = self.get_tree(&key).get(&key, SeqNo::MAX)?;
+        let value = self.get_tree(&key).get_value(&key)?;
         value.map(|bytes| decode("a table row", &bytes)).transpose()
     }
 
@@ -358,11 +234,15 @@ impl Tables {
         &self,
         range: RangeInclusive<Vec<u8>>,
     ) -> impl Iterator<Item = Result<(Slice, Slice)>> + Send + use<> {
-        self.get_tree(range.start()).range(range, SeqNo::MAX, None).map(|guard| Ok(guard.into_inner()?))
+        self.get_tree(range.start()).scan_range(range).map(|row| Ok(row?))
     }
 
     pub fn list_values<T: BorshDeserialize>(&self, table: Table) -> Result<Vec<T>> {
         self.scan_range(table.create_range_to(table)).map(|row| decode("a table row", &row?.1)).collect()
+    }
+
+    pub fn count_stored_rows(&self) -> u64 {
+        self.live.count_stored_rows() + self.permanent.count_stored_rows()
     }
 
     /// Until the guard is dropped, reads see either all of a batch or none of it.
@@ -378,6 +258,6 @@ impl Tables {
         self.live.ingest_rows(live_rows)?;
         drop(ingestion_guard);
         self.live.merge_runs()?;
-        self.permanent.merge_runs()
+        Ok(self.permanent.merge_runs()?)
     }
 }

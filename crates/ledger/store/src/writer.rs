@@ -7,9 +7,8 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use vireo_crypto::Signature;
 use vireo_ledger_rules::{ExecutedBlock, Ledger, LedgerState, StateTree};
-use vireo_protocol::{CertifiedHeader, Configuration, Header};
+use vireo_protocol::{CertifiedHeader, Configuration, Header, NetworkId};
 use vireo_runtime::LogPosition;
 
 use crate::{
@@ -27,6 +26,7 @@ const MAX_CHECKPOINT_BACKLOG: usize = 3;
 
 /// What the writer shares with readers.
 pub(crate) struct SharedState {
+    pub network_id: NetworkId,
     pub tables: Tables,
     pub history: RwLock<History>,
     pub claims: Arc<OpenClaims>,
@@ -85,6 +85,7 @@ impl Writer {
         let stored_tree = summary.as_ref().map(|_| state.tree.clone()).unwrap_or_default();
         let cache = Cache::new(tables.clone(), claims);
         let shared = Arc::new(SharedState {
+            network_id: *configuration.get_network_id(),
             record_counts: Default::default(),
             tables,
             history: RwLock::new(History::new(
@@ -145,20 +146,21 @@ impl Writer {
         Ok(())
     }
 
-    /// Registers the certificate of the lowest uncertified block, which the log holds at `position`.
+    /// Registers the certificate of the lowest uncertified block, which the log may hold at `position`.
     pub fn add_certificate(
         &mut self,
-        height: u64,
-        signatures: Vec<(u8, Signature)>,
-        position: LogPosition,
+        certificate: CertifiedHeader,
+        position: Option<LogPosition>,
     ) -> Result<()> {
+        let height = certificate.header.height;
         let local_height = self.get_certified_height();
-        let pending = self.uncertified_blocks.pop_front_if(|block| block.executed.header.height == height);
+        let pending =
+            self.uncertified_blocks.pop_front_if(|block| block.executed.header == certificate.header);
         let pending = pending.ok_or(StoreError::OutOfOrder { height, local_height })?;
-        let ExecutedBlock { header, records, record_tree } = pending.executed;
-        let certificate = Arc::new(CertifiedHeader { header, signatures });
+        let ExecutedBlock { records, record_tree, .. } = pending.executed;
+        let certificate = Arc::new(certificate);
         let byte_count = pending.record_bytes + BLOCK_OVERHEAD_BYTES;
-        let location = BlockLocation { block: pending.position, certificate: position };
+        let location = BlockLocation::new(pending.position, position);
         self.unpublished_blocks.push((
             Block { certificate, records, record_tree, byte_count },
             location,

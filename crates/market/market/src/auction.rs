@@ -159,7 +159,7 @@ struct EligibleQuote<'a> {
 }
 
 impl<'a> EligibleQuote<'a> {
-    /// Returns `None` unless `response` is a firm quote within every limit of `order` and within its input notes.
+    /// Returns `None` unless `response` is a firm quote within every limit of `order` and, unless that is netted, its input notes.
     fn new(order: &Order, response: &'a Response) -> Option<Self> {
         let (authorization, terms, quote) = (order.get_authorization(), &order.terms, response.as_quote()?);
         let cash = order.request.compute_cash(&quote.prices)?;
@@ -172,11 +172,12 @@ impl<'a> EligibleQuote<'a> {
             && !cash.is_empty()
             && order.is_firm(quote.award_deadline_ms)
             && is_within_limits
-            && is_funded(
-                &authorization.inputs,
-                &terms.funding,
-                &order.request.sum_legs(Party::Client, &cash),
-            );
+            && (authorization.is_netted
+                || is_funded(
+                    &authorization.inputs,
+                    &terms.funding,
+                    &order.request.sum_legs(Party::Client, &cash),
+                ));
         is_eligible.then_some(Self { quote, funding: response.get_funding(), cash })
     }
 }

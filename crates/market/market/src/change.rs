@@ -11,8 +11,8 @@ use vireo_crypto::{Digest, PublicKey, hash, impl_redacted_debug};
 use vireo_protocol::{ChangeAction, Configuration, Header, wire::encode};
 
 use crate::{
-    Asset, Date, Instrument, InstrumentId, MAX_ROLL_DAYS, Market, MarketError, MarketSpec, Member, MemberId,
-    PricePublication, ROLL_OVERLAP_MS, ReferencePrice, RollSchedule, ScheduledRoll, TimeZone,
+    Asset, Currency, Date, Instrument, InstrumentId, MAX_ROLL_DAYS, Market, MarketError, MarketSpec, Member,
+    MemberId, PricePublication, ROLL_OVERLAP_MS, ReferencePrice, RollSchedule, ScheduledRoll, TimeZone,
 };
 
 /// The bound on an encoded [`MarketUpdate`]: about 4,000 members or 5,000 instruments.
@@ -69,6 +69,11 @@ pub enum MarketChange {
     RequireUnchangedCoupons,
     /// Like [`Self::RequireUnchangedCoupons`], for a coupon that the update would detach without recording its holders.
     RequireCouponRecords,
+    /// No netted trade in the currency settles on that date. One that is booked for it settles on the next business day.
+    AddCurrencyHoliday(Currency, Date),
+    RemoveCurrencyHoliday(Currency, Date),
+    /// The business days to the regular date of a netted trade in the instrument.
+    SetSettlementDays(InstrumentId, u8),
 }
 
 impl MarketChange {
@@ -187,6 +192,18 @@ pub enum UpdateError {
         crate::MAX_MEMBERS_PER_GATEWAY
     )]
     TooManyMembers { gateway: PublicKey, member_count: usize },
+    #[error(
+        "the market would have {dealer_count} dealers that are not suspended, but under ledger rules {} an order asks at most {}",
+        rules.version, rules.get_max_quote_count()
+    )]
+    TooManyDealers { dealer_count: usize, rules: vireo_protocol::Rules },
+    #[error("the market would have {0} members, expected at most {max}", max = crate::MAX_MEMBERS)]
+    MarketHasTooManyMembers(usize),
+    #[error(
+        "the market would have {0} instruments that have not matured, expected at most {max}",
+        max = crate::MAX_INSTRUMENTS
+    )]
+    TooManyInstruments(usize),
     #[error("the account of member {0} is a gateway's node key")]
     GatewayAccount(MemberId),
     #[error("issuer_indexes names asset {0}, which is already listed or is not an asset of the instrument")]
@@ -204,8 +221,7 @@ pub enum UpdateError {
     #[error("holiday {holiday} must be after the market's settlement_date {settlement_date}")]
     PastHoliday { holiday: Date, settlement_date: Date },
     #[error(
-        "a roll schedule requires a time from 00:00 to 23:59, and settlement_days of at most {}",
-        crate::MAX_SETTLEMENT_DAYS
+        "a roll schedule requires a time from 00:00 to 23:59, and settlement_days of 0; for a later date, give the instruments settlement_days"
     )]
     InvalidRollSchedule,
     #[error("{0} is not a holiday")]
@@ -244,8 +260,38 @@ pub enum UpdateError {
     InvalidMarket(#[from] MarketError),
 }
 
+/// Finds the instruments and assets of a market, and those that an update has listed so far.
+struct Listings<'a> {
+    market: &'a Market,
+    new_indexes: BTreeMap<InstrumentId, usize>,
+    new_assets: BTreeSet<Asset>,
+}
+
+impl Listings<'_> {
+    /// Returns the index of the last listing of `id`.
+    fn find_index(&self, id: &InstrumentId) -> Result<usize, UpdateError> {
+        let Self { market, new_indexes, .. } = self;
+        let find_listed_index = || match market.instrument_index.find_by_id(market, id)? {
+            index if index < market.instruments.len() => Some(index),
+            // A stored market may list an instrument under the id of a terms instrument.
+            _ => market.instruments.iter().position(|instrument| instrument.id == *id),
+        };
+        (new_indexes.get(id).copied().or_else(find_listed_index))
+            .ok_or_else(|| UpdateError::UnknownInstrument(id.clone()))
+    }
+
+    fn has_asset(&self, asset: &Asset) -> bool {
+        self.market.get_asset_id(asset).is_some() || self.new_assets.contains(asset)
+    }
+}
+
 impl MarketSpec {
-    fn apply_change(&mut self, change: &MarketChange, ledger_time_ms: u64) -> Result<(), UpdateError> {
+    fn apply_change(
+        &mut self,
+        change: &MarketChange,
+        ledger_time_ms: u64,
+        listings: &mut Listings,
+    ) -> Result<(), UpdateError> {
         match change {
             MarketChange::AdmitMember(member) => {
                 if member.address.account == member.gateway {
@@ -266,15 +312,14 @@ impl MarketSpec {
             }
             MarketChange::ListInstrument { instrument, issuer_indexes } => {
                 // An asset's id depends on its issuer index, so a new index would strand the existing notes.
-                let is_new = |asset: &Asset| {
-                    has_asset(instrument, asset)
-                        && !self.instruments.iter().any(|listed| has_asset(listed, asset))
-                        && !matches!(asset, Asset::Currency(currency) if self.currencies.contains(currency))
-                };
+                let assets = [instrument.get_traded_asset(), instrument.get_cash_asset()];
+                let is_new = |asset: &Asset| assets.contains(asset) && !listings.has_asset(asset);
                 if let Some(asset) = issuer_indexes.keys().find(|asset| !is_new(asset)) {
                     return Err(UpdateError::InvalidIssuerIndex(asset.clone()));
                 }
                 self.issuer_indexes.extend(issuer_indexes.clone());
+                listings.new_assets.extend(assets);
+                listings.new_indexes.insert(instrument.id.clone(), self.instruments.len());
                 self.instruments.push(instrument.clone());
                 self.history.listing_dates.insert(instrument.id.clone(), self.settlement_date);
             }
@@ -290,7 +335,8 @@ impl MarketSpec {
                 self.history.rolls.push(DateRoll { previous_date, ledger_time_ms });
             }
             MarketChange::CorrectInstrument { previous, instrument } => {
-                let (id, listed) = (instrument.id.clone(), self.find_instrument(&instrument.id)?);
+                let id = instrument.id.clone();
+                let listed = &mut self.instruments[listings.find_index(&id)?];
                 // The encoding omits the attached calendar.
                 if encode(listed) != encode(previous) {
                     return Err(UpdateError::WrongPreviousTerms(id));
@@ -303,15 +349,15 @@ impl MarketSpec {
                 *listed = instrument.clone();
             }
             MarketChange::SuspendInstrument(id) => {
-                self.find_instrument(id)?;
+                listings.find_index(id)?;
                 self.history.suspended_instruments.insert(id.clone());
             }
             MarketChange::ReinstateInstrument(id) => {
-                self.find_instrument(id)?;
+                listings.find_index(id)?;
                 self.history.suspended_instruments.remove(id);
             }
             MarketChange::SetReferencePrice { id, price } => {
-                self.find_instrument(id)?;
+                listings.find_index(id)?;
                 self.reference_data.prices.insert(id.clone(), *price);
             }
             &MarketChange::SetPricePublisher(key) => {
@@ -333,7 +379,10 @@ impl MarketSpec {
                 let previous = std::mem::replace(&mut self.calendar.time_zone, time_zone.clone());
                 self.history.superseded_time_zones.push((previous, ledger_time_ms));
             }
-            &(MarketChange::AddHoliday(holiday) | MarketChange::RemoveHoliday(holiday))
+            &(MarketChange::AddHoliday(holiday)
+            | MarketChange::RemoveHoliday(holiday)
+            | MarketChange::AddCurrencyHoliday(_, holiday)
+            | MarketChange::RemoveCurrencyHoliday(_, holiday))
                 if holiday <= self.settlement_date =>
             {
                 return Err(UpdateError::PastHoliday { holiday, settlement_date: self.settlement_date });
@@ -342,19 +391,22 @@ impl MarketSpec {
             MarketChange::RemoveHoliday(holiday) => {
                 self.calendar.holidays.take(holiday).ok_or(UpdateError::UnknownHoliday(*holiday))?;
             }
+            &MarketChange::AddCurrencyHoliday(currency, holiday) => {
+                self.settlement_terms.currency_holidays.entry(currency).or_default().insert(holiday);
+            }
+            MarketChange::RemoveCurrencyHoliday(currency, holiday) => {
+                let holidays = self.settlement_terms.currency_holidays.get_mut(currency);
+                holidays
+                    .and_then(|dates| dates.take(holiday))
+                    .ok_or(UpdateError::UnknownHoliday(*holiday))?;
+            }
+            MarketChange::SetSettlementDays(id, day_count) => {
+                listings.find_index(id)?;
+                self.settlement_terms.settlement_days.insert(id.clone(), *day_count);
+            }
         }
         Ok(())
     }
-
-    /// Searches from the end, where a listing of the same update is.
-    fn find_instrument(&mut self, id: &InstrumentId) -> Result<&mut Instrument, UpdateError> {
-        (self.instruments.iter_mut().rfind(|instrument| instrument.id == *id))
-            .ok_or_else(|| UpdateError::UnknownInstrument(id.clone()))
-    }
-}
-
-fn has_asset(instrument: &Instrument, asset: &Asset) -> bool {
-    instrument.get_traded_asset() == *asset || instrument.get_cash_asset() == *asset
 }
 
 /// Returns the digest and the ledger time of each market update that `configuration` commits to, in order.
@@ -426,7 +478,7 @@ impl Market {
             let mut spec = MarketSpec::clone(self);
             spec.history.void_updates.insert(self.get_update_count(), error);
             spec.history.updates.push(committed.clone());
-            spec.try_into().expect("the history does not affect a market's validity")
+            Self::from_spec(spec, Some(self)).expect("the history does not affect a market's validity")
         });
         next.spec.history.staged_updates.clear();
         next
@@ -438,8 +490,10 @@ impl Market {
             return Err(UpdateError::TooLarge(byte_count));
         }
         let mut spec = MarketSpec::clone(self);
+        let mut listings =
+            Listings { market: self, new_indexes: BTreeMap::new(), new_assets: BTreeSet::new() };
         for change in &committed.update.changes {
-            spec.apply_change(change, committed.ledger_time_ms)?;
+            spec.apply_change(change, committed.ledger_time_ms, &mut listings)?;
         }
         spec.attach_calendar();
         for (previous, _) in self.instruments.iter().zip(&spec.instruments).filter(|(old, new)| old != new) {
@@ -451,7 +505,7 @@ impl Market {
             spec.history.superseded_terms.entry(previous.id.clone()).or_default().push(terms);
         }
         spec.history.updates.push(committed.clone());
-        let next = spec.try_into()?;
+        let next = Self::from_spec(spec, Some(self))?;
         if committed.update.changes.contains(&MarketChange::RequireUnchangedCoupons) {
             self.check_coupons_unchanged(&next)?;
         }

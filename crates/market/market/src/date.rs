@@ -24,6 +24,11 @@ impl Date {
         matches!(self.0.weekday(), civil::Weekday::Saturday | civil::Weekday::Sunday)
     }
 
+    /// Returns the last date for that date itself.
+    pub(crate) fn get_next_day(self) -> Self {
+        self.0.tomorrow().map_or(self, Self)
+    }
+
     /// Returns the calendar days to `end`, which are negative if it is earlier.
     pub fn count_days_until(self, end: Self) -> i32 {
         (end.0 - self.0).get_days()

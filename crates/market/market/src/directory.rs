@@ -1,19 +1,20 @@
 //! The member directory and instrument master. Members and venues hold it; settlement nodes never do.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet},
     ops::Deref,
     sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
-use vireo_crypto::{Digest, PublicKey, hash, is_small_order_x25519};
+use vireo_crypto::{Digest, PublicKey, hash};
 pub use vireo_identity::{Address, EncryptionKey, Member, MemberRole};
 use vireo_protocol::{AssetId, LineAssets, Side};
 
 use crate::{
-    Asset, Calendar, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind,
-    MarketHistory, MemberId, ReferenceData, find_pair_id,
+    Asset, Calendar, CopyOnWrite, Currency, Date, Instrument, InstrumentError, InstrumentId, InstrumentKind,
+    MarketHistory, MemberId, ReferenceData, SettlementTerms,
+    indexes::{InstrumentIndex, MemberIndex},
 };
 
 pub const MARKET_VERSION: u32 = 1;
@@ -36,17 +37,19 @@ pub struct MarketSpec {
     pub issuers: Vec<Address>,
     /// The issuer index of each asset that the first issuer does not issue.
     #[serde(default)]
-    pub issuer_indexes: BTreeMap<Asset, u8>,
+    pub issuer_indexes: CopyOnWrite<BTreeMap<Asset, u8>>,
     /// Currencies that members may hold besides those of `instruments`.
     #[serde(default)]
     pub currencies: Vec<Currency>,
-    pub instruments: Vec<Instrument>,
-    pub members: Vec<Member>,
+    pub instruments: CopyOnWrite<Vec<Instrument>>,
+    pub members: CopyOnWrite<Vec<Member>>,
     #[serde(default)]
     pub calendar: Calendar,
+    #[serde(default, skip_serializing_if = "SettlementTerms::is_empty")]
+    pub settlement_terms: SettlementTerms,
     /// A publication overrides it. [`Market::get_reference_price`] and [`Market::get_currency_value`] read both.
     #[serde(default)]
-    pub reference_data: ReferenceData,
+    pub reference_data: CopyOnWrite<ReferenceData>,
     /// The key that signs the daily reference data. The operators appoint it.
     #[serde(default)]
     pub price_publisher: Option<PublicKey>,
@@ -67,100 +70,51 @@ pub enum MarketError {
     DuplicateInstrument(InstrumentId),
     #[error("asset {asset} has issuer index {issuer_index}, but there are {issuer_count} issuers")]
     UnknownIssuer { asset: Asset, issuer_index: u8, issuer_count: usize },
+    #[error("instrument {0} has settlement_days {1}, expected at most {max}", max = crate::MAX_SETTLEMENT_DAYS)]
+    InvalidSettlementDays(InstrumentId, u8),
     #[error(transparent)]
     InvalidInstrument(#[from] InstrumentError),
 }
 
-/// A validated and indexed [`MarketSpec`].
+/// A validated and indexed [`MarketSpec`]. A clone or an update shares the members and instruments that it leaves unchanged.
 #[derive(Clone, Deserialize)]
 #[serde(try_from = "MarketSpec")]
 pub struct Market {
     pub(crate) spec: MarketSpec,
     pub(crate) next_roll_unix_ms: Option<u64>,
-    member_indexes_by_id: HashMap<MemberId, usize>,
-    member_indexes_by_account: HashMap<PublicKey, usize>,
-    dealer_indexes: Vec<usize>,
-    /// Derived from the currency pairs. Their indexes follow those of the listed instruments.
-    terms_instruments: Vec<Instrument>,
-    /// The index, traded asset and cash asset of each instrument.
-    listings: HashMap<InstrumentId, (usize, AssetId, AssetId)>,
-    instrument_indexes_by_assets: HashMap<(AssetId, AssetId), usize>,
-    asset_ids: HashMap<Asset, AssetId>,
-    assets: HashMap<AssetId, Asset>,
+    pub(crate) member_index: Arc<MemberIndex>,
+    pub(crate) instrument_index: Arc<InstrumentIndex>,
 }
 
 impl TryFrom<MarketSpec> for Market {
     type Error = MarketError;
 
-    fn try_from(mut spec: MarketSpec) -> Result<Self, MarketError> {
+    fn try_from(spec: MarketSpec) -> Result<Self, MarketError> {
+        Self::from_spec(spec, None)
+    }
+}
+
+impl Market {
+    /// If there is a `previous` market, `spec` must result from its update, which changes no asset's id.
+    pub(crate) fn from_spec(mut spec: MarketSpec, previous: Option<&Self>) -> Result<Self, MarketError> {
         spec.attach_calendar();
         if spec.version != MARKET_VERSION {
             return Err(MarketError::UnsupportedVersion(spec.version));
         }
-        let mut addresses = spec.members.iter().map(|member| &member.address).chain(&spec.issuers);
-        if let Some(address) = addresses.find(|address| is_small_order_x25519(address.encryption_key.0)) {
-            return Err(MarketError::InvalidEncryptionKey(address.account));
+        let mut day_counts = spec.settlement_terms.settlement_days.iter();
+        if let Some((id, &day_count)) = day_counts.find(|(_, count)| **count > crate::MAX_SETTLEMENT_DAYS) {
+            return Err(MarketError::InvalidSettlementDays(id.clone(), day_count));
         }
-        let (mut member_indexes_by_id, mut member_indexes_by_account) = (HashMap::new(), HashMap::new());
-        for (index, member) in spec.members.iter().enumerate() {
-            if member_indexes_by_id.insert(member.id.clone(), index).is_some()
-                || member_indexes_by_account.insert(member.address.account, index).is_some()
-            {
-                return Err(MarketError::DuplicateMember(member.id.clone()));
-            }
-        }
-        let mut asset_ids = HashMap::new();
-        let mut add_asset = |asset: Asset| {
-            let asset_id = spec.compute_asset_id(&asset)?;
-            asset_ids.insert(asset, asset_id);
-            Ok::<_, MarketError>(asset_id)
+        let member_index = match previous.filter(|market| market.members.is_shared_with(&spec.members)) {
+            Some(market) => market.member_index.clone(),
+            None => MemberIndex::build(&spec)?.into(),
         };
-        for currency in &spec.currencies {
-            add_asset(Asset::Currency(*currency))?;
-        }
-        let (mut listings, mut instrument_indexes_by_assets) = (HashMap::new(), HashMap::new());
-        for (index, instrument) in spec.instruments.iter().enumerate() {
-            instrument.validate()?;
-            let traded_asset = add_asset(instrument.get_traded_asset())?;
-            let cash_asset = add_asset(instrument.get_cash_asset())?;
-            let first_index = instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
-            if *first_index != index && spec.instruments[*first_index].is_inverted_pair() {
-                *first_index = index;
-            }
-            if listings.insert(instrument.id.clone(), (index, traded_asset, cash_asset)).is_some() {
-                return Err(MarketError::DuplicateInstrument(instrument.id.clone()));
-            }
-        }
-        // The ledger shows only a line's assets, so those of a listed pair cannot also mean a terms amount.
-        let mut terms_instruments =
-            Vec::from_iter(spec.instruments.iter().filter_map(Instrument::derive_terms_instrument));
-        let get_assets = |derived: &Instrument| {
-            (asset_ids[&derived.get_traded_asset()], asset_ids[&derived.get_cash_asset()])
-        };
-        terms_instruments.retain(|derived| !instrument_indexes_by_assets.contains_key(&get_assets(derived)));
-        terms_instruments.sort_by_key(|derived| {
-            let pair_index = find_pair_id(&derived.id).and_then(|id| listings.get(&id));
-            pair_index.is_some_and(|&(index, ..)| spec.instruments[index].is_inverted_pair())
-        });
-        for (instrument, index) in terms_instruments.iter().zip(spec.instruments.len()..) {
-            let (traded_asset, cash_asset) = get_assets(instrument);
-            instrument_indexes_by_assets.entry((traded_asset, cash_asset)).or_insert(index);
-            listings.insert(instrument.id.clone(), (index, traded_asset, cash_asset));
-        }
-        Ok(Self {
-            terms_instruments,
-            assets: asset_ids.iter().map(|(asset, asset_id)| (*asset_id, asset.clone())).collect(),
-            dealer_indexes: (0..spec.members.len())
-                .filter(|&index| spec.members[index].role == MemberRole::Dealer)
-                .collect(),
-            next_roll_unix_ms: spec.compute_next_roll_unix_ms(),
-            spec,
-            member_indexes_by_id,
-            member_indexes_by_account,
-            listings,
-            instrument_indexes_by_assets,
-            asset_ids,
-        })
+        let instrument_index =
+            match previous.filter(|market| market.instruments.is_shared_with(&spec.instruments)) {
+                Some(market) => market.instrument_index.clone(),
+                None => InstrumentIndex::build(&spec)?.into(),
+            };
+        Ok(Self { next_roll_unix_ms: spec.compute_next_roll_unix_ms(), spec, member_index, instrument_index })
     }
 }
 
@@ -168,7 +122,16 @@ impl MarketSpec {
     /// Gives each bond that counts business days this market's calendar.
     pub(crate) fn attach_calendar(&mut self) {
         let calendar = (!self.calendar.holidays.is_empty()).then(|| Arc::new(self.calendar.clone()));
-        for instrument in &mut self.instruments {
+        let mut bonds = self.instruments.iter().filter_map(Instrument::get_bond_terms);
+        // The bonds share one calendar, so each pointer is compared by value only once.
+        let mut compared = &calendar;
+        let is_attached = bonds.all(|bond| {
+            bond.ex_dividend_days == 0 || *std::mem::replace(&mut compared, &bond.calendar) == bond.calendar
+        });
+        if is_attached {
+            return;
+        }
+        for instrument in self.instruments.iter_mut() {
             if let InstrumentKind::Bond(bond) = &mut instrument.kind
                 && bond.ex_dividend_days > 0
             {
@@ -177,7 +140,7 @@ impl MarketSpec {
         }
     }
 
-    fn compute_asset_id(&self, asset: &Asset) -> Result<AssetId, MarketError> {
+    pub(crate) fn compute_asset_id(&self, asset: &Asset) -> Result<AssetId, MarketError> {
         let (issuer_index, issuer_count) =
             (self.issuer_indexes.get(asset).copied().unwrap_or(0), self.issuers.len());
         if usize::from(issuer_index) >= issuer_count {
@@ -210,30 +173,31 @@ impl Market {
     }
 
     pub fn get_member(&self, id: &MemberId) -> Option<&Member> {
-        self.member_indexes_by_id.get(id).map(|&index| &self.members[index])
+        self.member_index.find_by_id(self, id).map(|index| &self.members[index])
     }
 
     pub fn get_member_by_account(&self, account: &PublicKey) -> Option<&Member> {
-        self.member_indexes_by_account.get(account).map(|&index| &self.members[index])
+        self.member_index.find_by_account(self, account).map(|index| &self.members[index])
     }
 
     pub fn list_dealers(&self) -> impl Iterator<Item = &Member> {
-        self.dealer_indexes.iter().map(|&index| &self.members[index])
+        self.member_index.dealer_indexes.iter().map(|&index| &self.members[index])
     }
 
-    fn get_instrument_by_index(&self, index: usize) -> &Instrument {
-        self.instruments.get(index).unwrap_or_else(|| &self.terms_instruments[index - self.instruments.len()])
+    /// Returns the node key of each gateway that hosts a member.
+    pub fn get_gateways(&self) -> &BTreeSet<PublicKey> {
+        &self.member_index.gateways
     }
 
     /// Returns a listed instrument, or the [terms instrument](Self::get_terms_instrument) of a listed pair.
     pub fn get_instrument(&self, id: &InstrumentId) -> Option<&Instrument> {
-        self.listings.get(id).map(|&(index, ..)| self.get_instrument_by_index(index))
+        Some(self.instrument_index.get_instrument(self, self.instrument_index.find_by_id(self, id)?))
     }
 
     /// Returns the first instrument that exchanges the two assets of `assets`. An inverted pair yields to a later one.
     pub fn get_instrument_by_assets(&self, assets: &LineAssets) -> Option<&Instrument> {
-        let index = self.instrument_indexes_by_assets.get(&(assets.traded_asset, assets.cash_asset))?;
-        Some(self.get_instrument_by_index(*index))
+        let index = self.instrument_index.find_by_assets((assets.traded_asset, assets.cash_asset))?;
+        Some(self.instrument_index.get_instrument(self, index))
     }
 
     /// Refuses a suspended instrument, an inverted pair, and a bond that has matured at `settlement_date`.
@@ -261,9 +225,32 @@ impl Market {
         principal: u64,
         cash: u64,
     ) -> Option<i64> {
-        let superseded = self.history.superseded_terms.get(&instrument.id).into_iter().flatten();
-        let superseded =
-            superseded.filter(|terms| settlement_date <= terms.last_date).map(|terms| &terms.instrument);
+        self.find_accrued(instrument, (quantity, settlement_date, 0), principal, cash)
+    }
+
+    /// Like [`Self::find_traded_accrued`], for a netted trade, whose `value_date` can be long after its terms were corrected.
+    pub fn find_booked_accrued(
+        &self,
+        instrument: &Instrument,
+        quantity: u64,
+        value_date: Date,
+        principal: u64,
+        cash: u64,
+    ) -> Option<i64> {
+        self.find_accrued(instrument, (quantity, value_date, crate::MAX_VALUE_DAYS), principal, cash)
+    }
+
+    /// The trade's business date is at most `max_day_count` days before its `settlement_date`.
+    fn find_accrued(
+        &self,
+        instrument: &Instrument,
+        (quantity, settlement_date, max_day_count): (u64, Date, i32),
+        principal: u64,
+        cash: u64,
+    ) -> Option<i64> {
+        let superseded = (self.history.superseded_terms.get(&instrument.id).into_iter().flatten())
+            .filter(|terms| terms.last_date.count_days_until(settlement_date) <= max_day_count)
+            .map(|terms| &terms.instrument);
         (std::iter::once(instrument).chain(superseded))
             .filter_map(|instrument| instrument.compute_accrued(quantity, settlement_date).ok())
             .find(|&accrued| principal.checked_add_signed(accrued) == Some(cash))
@@ -288,19 +275,17 @@ impl Market {
     }
 
     pub fn get_line_assets(&self, id: &InstrumentId, side: Side) -> Option<LineAssets> {
-        self.listings.get(id).map(|&(_, traded_asset, cash_asset)| LineAssets {
-            side,
-            traded_asset,
-            cash_asset,
-        })
+        let index = self.instrument_index.find_by_id(self, id)?;
+        let (traded_asset, cash_asset) = self.instrument_index.asset_pairs[index];
+        Some(LineAssets { side, traded_asset, cash_asset })
     }
 
     pub fn get_asset_id(&self, asset: &Asset) -> Option<AssetId> {
-        self.asset_ids.get(asset).copied()
+        self.instrument_index.assets.find_asset_id(asset)
     }
 
     pub fn get_asset(&self, asset_id: &AssetId) -> Option<&Asset> {
-        self.assets.get(asset_id)
+        self.instrument_index.assets.find_asset(asset_id)
     }
 
     /// Returns the number of decimal places of `asset`'s amounts, or `None` for an unlisted bond.

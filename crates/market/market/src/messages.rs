@@ -66,6 +66,8 @@ pub enum ToVenue {
 pub struct Heartbeat {
     /// The hosted dealers whose programs have yet to reconnect after a restart. This heartbeat does not count for them.
     pub absent_dealers: Vec<PublicKey>,
+    /// Whether the next one follows only after `IDLE_HEARTBEAT_INTERVAL_MS`, since the venue sends the gateway no requests.
+    pub is_idle: bool,
 }
 
 impl Message for Heartbeat {
@@ -173,13 +175,25 @@ pub struct SilentDealer {
     pub duration_ms: u64,
 }
 
+/// The fewest venues over which gateways spread the clients that have no venue list.
+pub const MIN_SPREAD_VENUE_COUNT: usize = 2;
+
+/// A coordinator's word on how much of its venue is in use. Gateways derive from it how many venues they need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VenueLoad {
+    /// The use of the scarcest of the venue's bond, evidence cap and throughput. At 100 only a reserve is left.
+    pub percent: u16,
+    /// Whether closed auctions keep waiting long for their certificates.
+    pub is_slow: bool,
+}
+
 /// From a decision node to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToMember {
     /// Answers a [`ToVenue::Orders`] or [`ToVenue::Poll`]. The member takes `credit` orders after those of `round`.
     ///
     /// `silent_dealers` is present exactly in answer to a poll, and replaces the sender's earlier list.
-    Acknowledgement { round: u64, credit: u16, silent_dealers: Option<Vec<SilentDealer>> },
+    Acknowledgement { round: u64, credit: u16, load: VenueLoad, silent_dealers: Option<Vec<SilentDealer>> },
     /// To the client: this node does not run the auction any further. Another member still can, so the attempt stays live.
     Refused { order_digest: Digest, refusal: OrderRefusal },
     /// As (dealer, request). A dealer sends the same response to every node that asks. A salted order's inputs and tag are withheld.

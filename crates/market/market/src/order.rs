@@ -28,7 +28,7 @@ pub struct RequestTerms {
     /// The client's free text for its dealers, such as a FIX `QuoteReqID`.
     pub reference: String,
     pub lines: Vec<RequestLine>,
-    /// The date to which the lines' interest accrues.
+    /// The date to which the lines' interest accrues, which is the value date of a netted order.
     pub settlement_date: Date,
     /// The [`crate::Market::get_sequence`] of the client's gateway. It only tells a retry from a refusal.
     pub market_sequence: u32,

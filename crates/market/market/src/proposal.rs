@@ -5,16 +5,20 @@
 use std::collections::BTreeSet;
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::{Side, limits::MAX_CURSORS_PER_READ};
+use vireo_protocol::{Rules, Side, limits::MAX_CURSORS_PER_READ};
 
 use crate::{
     Asset, Calendar, CommittedUpdate, CouponFrequency, CouponRate, Currency, Instrument, InstrumentError,
-    InstrumentId, InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, UpdateError,
+    InstrumentId, InstrumentKind, Market, MarketChange, MarketError, MarketUpdate, RollSchedule, UpdateError,
     is_scientific_notation, security_id::is_mistyped_cusip,
 };
 
 /// The longest roll of the date. Every mistyped month or year exceeds it.
 pub const MAX_ROLL_DAYS: i32 = 28;
+/// Suspended members count, since their gateways still serve them.
+pub const MAX_MEMBERS: usize = 100_000;
+/// Matured bonds do not count. The prices of the others fit one publication.
+pub const MAX_INSTRUMENTS: usize = 100_000;
 /// One read of a gateway follows its members, its bond account and the configuration.
 pub const MAX_MEMBERS_PER_GATEWAY: usize = MAX_CURSORS_PER_READ - 2;
 
@@ -65,6 +69,10 @@ impl MarketUpdate {
             MarketChange::RollDate { settlement_date, .. } if !calendar.is_business_day(settlement_date) => {
                 Err(UpdateError::NotBusinessDay(settlement_date))
             }
+            // Such a schedule confirms a trade for one date, and delivers it on an earlier one.
+            MarketChange::SetRollSchedule(RollSchedule::Daily { settlement_days: 1.., .. }) => {
+                Err(UpdateError::InvalidRollSchedule)
+            }
             _ => Ok(()),
         })
     }
@@ -89,10 +97,52 @@ impl Market {
         }
     }
 
+    fn count_unmatured_instruments(&self) -> usize {
+        let bonds = self.instruments.iter().filter_map(Instrument::get_bond_terms);
+        self.instruments.len() - bonds.filter(|bond| bond.maturity_date <= self.settlement_date).count()
+    }
+
+    /// Fails above [`MAX_MEMBERS`] or [`MAX_INSTRUMENTS`], unless the count is no higher than that of `previous`.
+    pub fn check_size(&self, previous: Option<&Self>) -> Result<(), UpdateError> {
+        let (member_count, instrument_count) = (self.members.len(), self.count_unmatured_instruments());
+        if member_count > previous.map_or(0, |market| market.members.len()).max(MAX_MEMBERS) {
+            return Err(UpdateError::MarketHasTooManyMembers(member_count));
+        }
+        if instrument_count > previous.map_or(0, Self::count_unmatured_instruments).max(MAX_INSTRUMENTS) {
+            return Err(UpdateError::TooManyInstruments(instrument_count));
+        }
+        Ok(())
+    }
+
+    fn count_active_dealers(&self) -> usize {
+        self.list_dealers().filter(|dealer| !dealer.is_suspended).count()
+    }
+
+    /// Fails if an order that names no dealers could not ask all of them.
+    pub fn check_dealer_count(&self, rules: Rules) -> Result<(), UpdateError> {
+        match self.count_active_dealers() {
+            dealer_count if dealer_count <= rules.get_max_quote_count() => Ok(()),
+            dealer_count => Err(UpdateError::TooManyDealers { dealer_count, rules }),
+        }
+    }
+
+    /// Like [`Self::check_update`], and also refuses a dealer beyond the limit of the ledger's `rules`.
+    pub fn check_proposal(&self, update: &MarketUpdate, rules: Rules) -> Result<(), UpdateError> {
+        self.check_update(update)?;
+        let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
+        // A stored market may already exceed the limit.
+        if next.count_active_dealers() > self.count_active_dealers() {
+            next.check_dealer_count(rules)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Returns why `update` would have no effect as the next update, or why it is implausible.
     pub fn check_update(&self, update: &MarketUpdate) -> Result<(), UpdateError> {
         let next = self.apply_changes(&CommittedUpdate { ledger_time_ms: 0, update: update.clone() })?;
         update.check_plausibility(&next.calendar)?;
+        next.check_size(Some(self))?;
         self.check_coupons_unchanged(&next)?;
         self.check_coupons_recorded(&next)?;
         let admitted_members = &next.members[self.members.len()..];

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, Signature, SigningKey, hash};
 
-use crate::{Market, MarketSpec, ReferenceData};
+use crate::{Market, ReferenceData};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,9 +77,9 @@ impl Market {
             reappointment_index,
         );
         self.price_publisher?.verify(&digest, &publication.signature).ok()?;
-        let mut spec = MarketSpec::clone(self);
-        spec.history.publication = Some(publication);
-        Some(spec.try_into().expect("a publication does not affect a market's validity"))
+        let mut market = self.clone();
+        market.spec.history.publication = Some(publication);
+        Some(market)
     }
 
     /// The salt binds the signature to this market, and `reappointment_index` to one appointment of its key.

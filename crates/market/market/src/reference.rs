@@ -136,7 +136,7 @@ pub enum MissingReferenceData {
 impl Market {
     /// Returns the latest publication's data, and then that of the market file and the listings.
     fn list_reference_data(&self) -> impl Iterator<Item = &ReferenceData> {
-        self.history.publication.iter().map(|publication| &publication.data).chain([&self.reference_data])
+        self.history.publication.iter().map(|publication| &publication.data).chain([&*self.reference_data])
     }
 
     pub fn get_currency_value(&self, currency: Currency) -> Option<ReferenceValue> {

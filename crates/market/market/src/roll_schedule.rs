@@ -9,9 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{ChangeAction, Configuration, Header};
 
-use crate::{CommittedUpdate, DateRoll, Market, MarketSpec, UpdateError};
+use crate::{CommittedUpdate, DateRoll, MAX_SETTLEMENT_DAYS, Market, MarketSpec, UpdateError};
 
-pub const MAX_SETTLEMENT_DAYS: u8 = 5;
 /// Twice the depth of a binary search over all heights.
 const MAX_RETAINED_HEADERS: usize = 128;
 
@@ -21,7 +20,8 @@ pub enum RollSchedule {
     /// Only [`crate::MarketChange::RollDate`] moves the date.
     #[default]
     Manual,
-    /// A business date ends at this local time, `settlement_days` business days before that date.
+    /// A business date ends at this local time, `settlement_days` business days before that date. Only a stored
+    /// schedule has more than 0.
     Daily { hour: u8, minute: u8, settlement_days: u8 },
     /// One roll at each of these Unix times in milliseconds.
     Instants(BTreeSet<u64>),

@@ -29,6 +29,9 @@ pub const AWARD_WINDOW_MS: u64 = 4_000;
 pub const MIN_SETTLEMENT_MS: u64 = 1_000;
 /// The time between two [`crate::messages::Heartbeat`]s.
 pub const HEARTBEAT_INTERVAL_MS: u64 = 1_000;
+/// The same at a venue that is not among the first ones, and has sent the gateway no request for [`VENUE_IDLE_MS`].
+pub const IDLE_HEARTBEAT_INTERVAL_MS: u64 = 4_000;
+pub const VENUE_IDLE_MS: u64 = 60_000;
 /// A decision node lists no dealer as silent for this long after its own start.
 pub const SILENCE_GRACE_MS: u64 = 15_000;
 
@@ -131,8 +134,6 @@ pub const TIMELY_FUNDING_MS: u64 = 500;
 pub const HOLD_CHECK_INTERVAL_MS: u64 = 100;
 /// How much longer than a gateway's own orders its quotes may live, since estimates of ledger time differ.
 pub const EXPIRY_TOLERANCE_MS: u64 = 3_000;
-/// Requests are verified at multiples of this time, since eight cost about as much as one.
-pub const VERIFICATION_INTERVAL_MS: u64 = 8;
 /// An answer that comes this share of T after its request is synced at once, without waiting for its round.
 pub const URGENT_ANSWER_PERCENT: u64 = 25;
 /// The time in which a gateway that has missed a timer reads the answers that wait in its HTTP and FIX sockets.

@@ -1,7 +1,7 @@
 //! Checks requests, orders and responses, deferring their hashes and curve arithmetic to one batch.
 
 use rand::CryptoRng;
-use vireo_crypto::{Digest, Opening, OpeningBatch, SignatureBatch};
+use vireo_crypto::{Digest, EncodedPoints, HintTable, InvalidItem, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
     Configuration, InputNote, Party, ShapeError, Signed, VenueId, check_count, compute_quote_digests,
     limits::MAX_QUOTES_PER_ORDER, list_input_assets,
@@ -26,6 +26,10 @@ pub enum VerificationError {
     Suspended,
     #[error("the settlement_date is not the market's")]
     WrongDate,
+    #[error(
+        "the value date is not a business day of line index {0}, is too distant, or the market takes no netted order"
+    )]
+    InvalidValueDate(usize),
     #[error("the dealers are not distinct dealer accounts in ascending order")]
     InvalidDealers,
     #[error("the order does not name the responding dealer")]
@@ -118,12 +122,16 @@ fn check_request_fields(market: &Market, request: &Request, venue: VenueId) -> R
         market.get_member_by_account(&authorization.client).ok_or(VerificationError::UnknownClient)?;
     ensure(!client.is_suspended, VerificationError::Suspended)?;
     let date = terms.settlement_date;
-    ensure(market.is_open_date(date, authorization.expiry_ms), VerificationError::WrongDate)?;
+    let is_forward = authorization.is_netted && date > market.settlement_date;
+    ensure(is_forward || market.is_open_date(date, authorization.expiry_ms), VerificationError::WrongDate)?;
     for (index, (signed, line)) in authorization.lines.iter().zip(&terms.lines).enumerate() {
         let instrument = (market.get_instrument(&line.instrument))
             .filter(|instrument| market.check_tradable(instrument, date).is_ok())
             .filter(|_| market.get_line_assets(&line.instrument, signed.assets.side) == Some(signed.assets))
             .ok_or(VerificationError::InvalidInstrument(index))?;
+        if authorization.is_netted {
+            market.check_value_date(instrument, date).or(Err(VerificationError::InvalidValueDate(index)))?;
+        }
         (instrument.check_terms_amount(line.quantity, line_count))
             .or(Err(VerificationError::InvalidAmounts(index)))?;
         let is_accrued_exact = instrument.compute_accrued(line.quantity, date) == Ok(line.accrued);
@@ -202,7 +210,8 @@ pub fn check_funded_quote(
     let cash = request.compute_cash(&terms.prices).ok_or(VerificationError::InvalidPrice)?;
     let required_amounts = request.sum_legs(Party::Dealer, &cash);
     ensure(
-        is_funded(&authorization.inputs, &terms.funding, &required_amounts),
+        order.get_authorization().is_netted
+            || is_funded(&authorization.inputs, &terms.funding, &required_amounts),
         VerificationError::InvalidFunding,
     )?;
     check_funding(&authorization.inputs, &terms.funding)
@@ -219,6 +228,32 @@ impl Auction {
         let is_ascending = self.responses.is_sorted_by(|left, right| left.get_dealer() < right.get_dealer());
         ensure(is_ascending, VerificationError::InvalidDealers)
     }
+}
+
+/// Lists the points that a [`Verifier`] decodes for `auctions`, apart from public keys.
+pub fn list_auction_points<'a>(auctions: impl Iterator<Item = &'a Auction>) -> EncodedPoints {
+    let (mut signatures, mut commitments) = (Vec::new(), Vec::new());
+    for Auction { order, responses, waiver } in auctions {
+        let Signed { body, signature } = &order.request.authorization;
+        signatures.push(*signature);
+        signatures.extend(waiver.map(|waiver| waiver.signature));
+        commitments.extend(body.lines.iter().flat_map(|line| [line.quantity, line.accrued, line.limit]));
+        commitments.extend(body.inputs.iter().map(|input| input.commitment));
+        for response in responses {
+            signatures.push(*response.get_signature());
+            match response.get_funding() {
+                Some(QuoteFunding::Funded(funded)) => {
+                    let Signed { body, signature } = &funded.authorization;
+                    signatures.push(*signature);
+                    commitments.extend(&body.prices);
+                    commitments.extend(body.inputs.iter().map(|input| input.commitment));
+                }
+                Some(QuoteFunding::Shortfall(signature)) => signatures.push(*signature),
+                None => {}
+            }
+        }
+    }
+    EncodedPoints { signatures, commitments }
 }
 
 impl<'a> Verifier<'a> {
@@ -253,6 +288,12 @@ impl<'a> Verifier<'a> {
     ) -> Result<(), VerificationError> {
         check_order_fields(self.market, order, venue)?;
         self.check_rules(&order.request)?;
+        check_count(
+            "dealers",
+            order.terms.dealers.len(),
+            1,
+            self.configuration.get_rules().get_max_quote_count(),
+        )?;
         let authorization = order.get_authorization();
         authorization.check_input_binding(self.configuration.get_rules())?;
         authorization.check_date_bound(self.configuration.get_rules())?;
@@ -262,8 +303,9 @@ impl<'a> Verifier<'a> {
         Ok(())
     }
 
-    /// Refuses accrued interest that the ledger's rules cannot settle.
+    /// Refuses netting and accrued interest that the ledger's rules cannot settle.
     fn check_rules(&self, request: &Request) -> Result<(), VerificationError> {
+        request.authorization.body.check_netting(self.configuration.get_rules())?;
         let index = request.terms.lines.iter().position(|line| line.accrued < 0);
         let index = index.filter(|_| !self.configuration.get_rules().allows_negative_accrued());
         index.map_or(Ok(()), |index| Err(VerificationError::InvalidAmounts(index)))
@@ -323,14 +365,25 @@ impl<'a> Verifier<'a> {
         Ok(order_digest)
     }
 
-    pub fn verify(mut self, rng: &mut impl CryptoRng) -> Result<(), VerificationError> {
+    pub fn verify(self, rng: &mut impl CryptoRng) -> Result<(), VerificationError> {
+        self.verify_with_hints(&HintTable::default(), rng)
+    }
+
+    /// `hints` affect only the time taken. See [`list_auction_points`].
+    pub fn verify_with_hints(
+        mut self,
+        hints: &HintTable,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), VerificationError> {
         check_auction_digests(&self.orders)?;
         check_request_digests(self.requests.iter().map(|(request, _)| *request))?;
         check_quote_digests(self.quotes.iter().map(|(quote, _)| *quote))?;
         self.add_signatures();
         self.add_openings();
-        self.signatures.verify(rng).map_err(|_| VerificationError::InvalidSignature)?;
-        self.openings.verify(rng).map_err(|_| VerificationError::InvalidOpening)
+        self.openings.verify_with_signatures(self.signatures, hints, rng).map_err(|item| match item {
+            InvalidItem::Signature => VerificationError::InvalidSignature,
+            InvalidItem::Opening => VerificationError::InvalidOpening,
+        })
     }
 
     fn add_signatures(&mut self) {

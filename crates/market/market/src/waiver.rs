@@ -2,9 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, Signature, SigningKey, hash};
+use vireo_protocol::limits::MAX_QUOTES_PER_ORDER;
 
 /// A bit for each index into [`crate::AuctionTerms::dealers`].
-pub type DealerMask = u64;
+pub type DealerMask = u128;
+
+const _: () = assert!(MAX_QUOTES_PER_ORDER <= DealerMask::BITS as usize);
 
 /// The [`Waiver::dealers`] of a cancellation, whose auction has no response and therefore no trade.
 pub const CANCELLATION_MASK: DealerMask = DealerMask::MAX;

@@ -3,8 +3,8 @@
 use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Commitment, Digest, Opening, PublicKey, Secret, commit_all, sign_all};
 use vireo_market::{
-    AuctionTerms, CurrencyValue, DecimalError, InstrumentId, Market, MissingReferenceData, Order, Request,
-    RequestLine, RequestTerms,
+    AuctionTerms, CurrencyValue, Date, DecimalError, InstrumentId, Market, MissingReferenceData, Order,
+    Request, RequestLine, RequestTerms,
 };
 use vireo_protocol::{
     DateBound, InputBinding, LineAssets, NetworkId, OrderAuthorization, OrderLine, Side, Signed, VenueId,
@@ -37,6 +37,8 @@ pub struct OrderDraft {
     /// See [`AuctionTerms::min_quote_expiry_ms`].
     pub min_quote_expiry_ms: u64,
     pub funding: Funding,
+    /// Makes the order netted. It then has no `funding`, and allows no claim.
+    pub value_date: Option<Date>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,14 +55,19 @@ pub enum DraftError {
 pub struct UnsignedOrder<'a> {
     pub keys: &'a AccountKeys,
     pub draft: OrderDraft,
+    /// The [`Market::get_sequence`] under which the attempt was first signed.
+    pub market_sequence: u64,
     /// The ledger shows it, so it must be pseudorandom and new for each attempt.
     pub memo_salt: [u8; 16],
     pub input_binding: InputBinding,
     pub date_bound: Option<DateBound>,
-    /// Whether any limit of `draft` is the market's collar.
-    pub has_collar: bool,
+    /// See [`AuctionTerms::collar_published_unix_ms`].
+    pub collar_published_unix_ms: Option<u64>,
     /// See [`RequestTerms::expiry_reduction_ms`].
     pub expiry_reduction_ms: u32,
+    /// Both must be pseudorandom and new for each attempt.
+    pub client_secret: Secret,
+    pub request_secret: Secret,
 }
 
 /// An order whose `body` lacks its lines.
@@ -112,15 +119,18 @@ pub fn create_order_with_salt(
     rng: &mut impl CryptoRng,
 ) -> Result<(Order, Digest), DraftError> {
     let order = UnsignedOrder {
+        market_sequence: market.get_sequence(),
         keys,
         draft,
         memo_salt,
         input_binding,
         date_bound,
-        has_collar: false,
+        collar_published_unix_ms: None,
         expiry_reduction_ms: 0,
+        client_secret: Secret::generate(rng),
+        request_secret: Secret::generate(rng),
     };
-    Ok(create_orders(network_id, market, vec![order], rng)?.remove(0))
+    Ok(create_orders(network_id, market, vec![order])?.remove(0))
 }
 
 /// Returns each signed order with its digest. All commitments, digests and signatures are computed together.
@@ -128,9 +138,8 @@ pub fn create_orders(
     network_id: &NetworkId,
     market: &Market,
     orders: Vec<UnsignedOrder>,
-    rng: &mut impl CryptoRng,
 ) -> Result<Vec<(Order, Digest)>, DraftError> {
-    let orders = orders.into_iter().map(|order| create_terms(market, order, rng));
+    let orders = orders.into_iter().map(|order| create_terms(market, order));
     let mut orders = orders.collect::<Result<Vec<_>, _>>()?;
     let commitments = commit_all(&Vec::from_iter(orders.iter().flat_map(UncommittedOrder::list_openings)));
     let mut commitments = commitments.as_chunks().0.iter().copied();
@@ -148,21 +157,27 @@ pub fn create_orders(
     Ok(orders.zip(digests).collect())
 }
 
-fn create_terms<'a>(
-    market: &Market,
-    order: UnsignedOrder<'a>,
-    rng: &mut impl CryptoRng,
-) -> Result<UncommittedOrder<'a>, DraftError> {
-    let UnsignedOrder { keys, draft, memo_salt, input_binding, date_bound, has_collar, expiry_reduction_ms } =
-        order;
+fn create_terms<'a>(market: &Market, order: UnsignedOrder<'a>) -> Result<UncommittedOrder<'a>, DraftError> {
+    let UnsignedOrder {
+        keys,
+        draft,
+        market_sequence,
+        memo_salt,
+        input_binding,
+        date_bound,
+        collar_published_unix_ms,
+        expiry_reduction_ms,
+        client_secret,
+        request_secret,
+    } = order;
     let (mut line_assets, mut request_lines, mut limits) = (Vec::new(), Vec::new(), Vec::new());
-    let mut currencies = Vec::new();
+    let (mut currencies, settlement_date) = (Vec::new(), draft.value_date.unwrap_or(market.settlement_date));
     for DraftLine { instrument: id, side, quantity, limit_price } in draft.lines {
         let Some((instrument, assets)) = market.get_instrument(&id).zip(market.get_line_assets(&id, side))
         else {
             return Err(DraftError::UnknownInstrument(id));
         };
-        let accrued = instrument.compute_accrued(quantity, market.settlement_date)?;
+        let accrued = instrument.compute_accrued(quantity, settlement_date)?;
         line_assets.push(assets);
         currencies.push(instrument.currency);
         request_lines.push(RequestLine { instrument: id, quantity, accrued });
@@ -174,20 +189,20 @@ fn create_terms<'a>(
     let auction_terms = AuctionTerms {
         dealers,
         limits,
-        collar_published_unix_ms: has_collar.then(|| market.get_published_unix_ms()),
+        collar_published_unix_ms,
         min_quote_expiry_ms: draft.min_quote_expiry_ms,
         currency_values: market.list_currency_values(&currencies, &draft.currency_values)?,
         funding: draft.funding.totals,
-        client_secret: Secret::generate(rng),
+        client_secret,
         memo_key: keys.viewing_key.derive_memo_key(memo_salt),
     };
     let request_terms = RequestTerms {
         reference: draft.reference,
         lines: request_lines,
-        settlement_date: market.settlement_date,
-        market_sequence: market.get_sequence().try_into().expect("a market has under 2^32 updates"),
+        settlement_date,
+        market_sequence: market_sequence.try_into().expect("a market has under 2^32 updates"),
         expiry_reduction_ms,
-        request_secret: Secret::generate(rng),
+        request_secret,
         auction_digest: auction_terms.compute_digest(),
     };
     let body = OrderAuthorization {
@@ -202,6 +217,7 @@ fn create_terms<'a>(
         terms_digest: request_terms.compute_digest(),
         input_binding,
         date_bound,
+        is_netted: draft.value_date.is_some(),
     };
     Ok(UncommittedOrder { keys, body, line_assets, request_terms, auction_terms })
 }

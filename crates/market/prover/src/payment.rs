@@ -138,5 +138,6 @@ pub fn create_payment_with_remittance(
         issuer_signature: None,
         proof,
         rules_revision: configuration.get_rules_revision(),
+        issuer_revision: 0,
     })
 }

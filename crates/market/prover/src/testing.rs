@@ -133,9 +133,11 @@ pub fn create_market_spec() -> MarketSpec {
                 currency: parse("USD"),
                 kind: InstrumentKind::Fx { base_currency: parse("EUR") },
             },
-        ],
+        ]
+        .into(),
         members: list_member_names().map(create_member).collect(),
         calendar: Default::default(),
+        settlement_terms: Default::default(),
         reference_data: ReferenceData {
             // The market prices are 100 and 1.08.
             prices: [
@@ -144,7 +146,8 @@ pub fn create_market_spec() -> MarketSpec {
             ]
             .into(),
             currency_values: [(parse("USD"), parse("1")), (parse("EUR"), parse("1.08"))].into(),
-        },
+        }
+        .into(),
         price_publisher: None,
         history: Default::default(),
     }
@@ -314,6 +317,7 @@ impl TestNetwork {
             dealers: (0..dealer_count).map(|index| derive_test_key(&format!("dealer-{index}"))).collect(),
             venues: (0..VENUE_COUNT).collect(),
             min_quote_expiry_ms: 0,
+            value_date: None,
             is_claim_allowed: true,
             expiry_ms: self.expiry_ms,
             funding: self.fund_lines("client-0", vireo_protocol::Party::Client, &lines),
@@ -459,7 +463,7 @@ impl TestNetwork {
         let digest = header.compute_digest(self.configuration.get_network_id());
         let nodes = &self.configuration.find_epoch(header.height).settlement_nodes;
         let signatures = sign_as_committee("settlement", nodes, SETTLEMENT_QUORUM, &digest);
-        CertifiedHeader { header, signatures }
+        CertifiedHeader::new(header, signatures)
     }
 
     /// Applies the configuration changes of `block` to `configuration`.

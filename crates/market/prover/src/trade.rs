@@ -156,6 +156,9 @@ fn derive_values(
     trade: &Trade,
 ) -> Result<TradeValues<Opening>, Unmatched> {
     let derive_change = |party, funding| {
+        if trade.order.body.is_netted {
+            return Ok(Vec::new());
+        }
         compute_change(party, trade.get_inputs(party), funding, &winner.lines).map_err(|_| Unmatched::NoTrade)
     };
     Ok(TradeValues {

@@ -19,7 +19,7 @@ fn create_bond(id: &str, minimum: u64, increment: u64) -> Instrument {
 
 fn create_market(instruments: impl Into<Vec<Instrument>>) -> Market {
     let mut spec = create_market_spec();
-    spec.instruments = instruments.into();
+    *spec.instruments = instruments.into();
     spec.try_into().unwrap()
 }
 

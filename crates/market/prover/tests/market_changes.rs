@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use vireo_crypto::{Digest, ProofScheme};
 use vireo_market::{
-    Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MarketChange, MarketError, MarketSpec,
-    MarketUpdate, Member, ROLL_OVERLAP_MS, RollSchedule, ScheduledRoll, UpdateError, VerificationError,
-    Verifier,
+    Auction, CommittedUpdate, Date, Instrument, InstrumentKind, MAX_INSTRUMENTS, MAX_MEMBERS, Market,
+    MarketChange, MarketError, MarketSpec, MarketUpdate, Member, ROLL_OVERLAP_MS, RollSchedule,
+    ScheduledRoll, UpdateError, VerificationError, Verifier,
 };
 use vireo_protocol::{GenesisSpec, Parameters, Side};
 use vireo_prover::{
-    TradeMemo, derive_trade,
+    OrderDraft, TradeMemo, derive_trade,
     testing::{BOND_ID, TestNetwork, create_genesis_spec, derive_test_keys},
 };
 
@@ -52,6 +52,31 @@ fn verify_auction(network: &mut TestNetwork, auction: &Auction) -> Result<(), Ve
 fn create_pair(id: &str, base_currency: &str) -> Instrument {
     let kind = InstrumentKind::Fx { base_currency: base_currency.parse().unwrap() };
     Instrument { id: id.parse().unwrap(), currency: "USD".parse().unwrap(), kind }
+}
+
+#[test]
+fn verify_the_value_date_of_a_netted_order() {
+    let mut network = TestNetwork::default();
+    let holiday = MarketChange::AddCurrencyHoliday("USD".parse().unwrap(), "2027-02-02".parse().unwrap());
+    apply_changes(&mut network, vec![holiday]);
+    for (date, expected) in [
+        ("2027-01-29", Ok(())),
+        ("2028-02-03", Ok(())),
+        ("2027-01-28", Err(VerificationError::WrongDate)),
+        ("2027-01-30", Err(VerificationError::InvalidValueDate(0))),
+        ("2027-02-02", Err(VerificationError::InvalidValueDate(0))),
+        ("2028-02-04", Err(VerificationError::InvalidValueDate(0))),
+    ] {
+        let line = network.create_line(BOND_ID, Side::Buy, "1000000", None);
+        let draft = OrderDraft {
+            value_date: date.parse().ok(),
+            funding: Default::default(),
+            is_claim_allowed: false,
+            ..network.create_order_draft("order", vec![line], 2)
+        };
+        let auction = network.create_auction(draft, &[]);
+        assert_eq!(verify_auction(&mut network, &auction), expected, "{date}");
+    }
 }
 
 #[test]
@@ -205,4 +230,73 @@ fn end_each_business_date_at_the_local_time_across_a_weekend_a_holiday_and_dayli
             );
         }
     }
+}
+
+#[test]
+fn share_the_members_and_instruments_across_a_roll() {
+    let mut network = TestNetwork::default();
+    let mut bond = network.market.instruments[0].clone();
+    let InstrumentKind::Bond(terms) = &mut bond.kind else { panic!("the first instrument is no bond") };
+    terms.ex_dividend_days = 7;
+    let correction =
+        MarketChange::CorrectInstrument { previous: network.market.instruments[0].clone(), instrument: bond };
+    apply_changes(&mut network, vec![correction, MarketChange::AddHoliday("2027-03-01".parse().unwrap())]);
+    let previous = network.market.clone();
+
+    roll_date(&mut network, "2027-02-01");
+
+    assert!(network.market.history.void_updates.is_empty());
+    assert!(network.market.members.is_shared_with(&previous.members));
+    assert!(network.market.instruments.is_shared_with(&previous.instruments));
+    assert!(network.market.reference_data.is_shared_with(&previous.reference_data));
+}
+
+#[test]
+fn refuse_a_listing_above_the_limit_until_a_bond_has_matured() {
+    let mut spec = MarketSpec::clone(&TestNetwork::default().market);
+    let template = spec.instruments[0].clone();
+    let create_bond = |id: String| Instrument { id: id.parse().unwrap(), ..template.clone() };
+    let mut short_bond = create_bond("SHORT".into());
+    let InstrumentKind::Bond(terms) = &mut short_bond.kind else { panic!("the template is no bond") };
+    terms.maturity_date = "2027-02-01".parse().unwrap();
+    spec.instruments.push(short_bond);
+    let indexes = spec.instruments.len()..MAX_INSTRUMENTS;
+    spec.instruments.extend(indexes.map(|index| create_bond(format!("BOND-{index}"))));
+    let mut network = TestNetwork { market: Arc::new(spec.try_into().unwrap()), ..Default::default() };
+    let instrument = create_bond("NEW".into());
+    let issuer_indexes = [(instrument.get_traded_asset(), 0)].into();
+    let listing = create_update(vec![MarketChange::ListInstrument { instrument, issuer_indexes }]);
+
+    assert_eq!(network.market.check_size(None), Ok(()));
+    assert_eq!(
+        network.market.check_update(&listing),
+        Err(UpdateError::TooManyInstruments(MAX_INSTRUMENTS + 1))
+    );
+    roll_date(&mut network, "2027-02-01");
+    assert_eq!(network.market.check_update(&listing), Ok(()));
+}
+
+#[test]
+fn refuse_an_admission_above_the_limit_and_roll_a_stored_market_that_exceeds_it() {
+    let mut spec = MarketSpec::clone(&TestNetwork::default().market);
+    let template = spec.members[0].clone();
+    let create_member = |index: usize| {
+        let mut member = Member { id: format!("member-{index}").parse().unwrap(), ..template.clone() };
+        member.address.account.0[..8].copy_from_slice(&(index as u64).to_le_bytes());
+        member.gateway.0[0] = index as u8;
+        member
+    };
+    let indexes = spec.members.len()..MAX_MEMBERS;
+    spec.members.extend(indexes.map(create_member));
+    let mut network = TestNetwork { market: Arc::new(Market::try_from(spec).unwrap()), ..Default::default() };
+    let admission = vec![MarketChange::AdmitMember(create_member(MAX_MEMBERS))];
+    let expected_error = Err(UpdateError::MarketHasTooManyMembers(MAX_MEMBERS + 1));
+
+    assert_eq!(network.market.check_update(&create_update(admission.clone())), expected_error);
+    apply_changes(&mut network, admission);
+    assert_eq!(network.market.check_size(None), expected_error);
+    assert_eq!(
+        network.market.check_update(&create_update(vec![create_roll(&network, "2027-02-01")])),
+        Ok(())
+    );
 }

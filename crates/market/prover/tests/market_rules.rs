@@ -68,7 +68,7 @@ fn accrue_in_a_long_first_period_and_in_an_ex_dividend_period() {
 fn keep_the_encoding_of_a_listing_without_optional_terms() {
     let bond_terms = (0u8, 38_750_000_000u64, 2u8, 0u8, (2024i16, 8i8, 15i8), (2034i16, 8i8, 15i8));
     let expected = (2u32, (BOND_ID, "USD", bond_terms), ("EURUSD", "USD", 1u8, "EUR"));
-    assert_eq!(encode(&create_market_spec().instruments), encode(&expected));
+    assert_eq!(encode(&*create_market_spec().instruments), encode(&expected));
 }
 
 #[test]

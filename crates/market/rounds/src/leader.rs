@@ -40,6 +40,8 @@ struct Poll {
     end_ms: u64,
     latencies_ms: [Option<u64>; VENUE_COMMITTEE_SIZE],
     median_ms: Option<u64>,
+    /// How much later than usual an answer may be.
+    tolerance_ms: u64,
 }
 
 pub(crate) struct LeaderSelector {
@@ -95,9 +97,10 @@ impl LeaderSelector {
     }
 
     /// Unless most members answer within `timeout_ms`, the poll counts against none.
-    pub fn start_poll(&mut self, now_ms: u64, round: u64, timeout_ms: u64) {
+    pub fn start_poll(&mut self, now_ms: u64, round: u64, timeout_ms: u64, tolerance_ms: u64) {
         let (end_ms, latencies_ms) = (now_ms + timeout_ms, Default::default());
-        self.poll = Some(Poll { round, sent_ms: now_ms, end_ms, latencies_ms, median_ms: None });
+        self.poll =
+            Some(Poll { round, sent_ms: now_ms, end_ms, latencies_ms, median_ms: None, tolerance_ms });
     }
 
     pub fn record_acknowledgement(&mut self, now_ms: u64, member: usize, round: u64) {
@@ -111,28 +114,33 @@ impl LeaderSelector {
         (poll.latencies_ms[member], self.members[member].is_silent) = (Some(latency_ms), false);
         match poll.latencies_ms.iter().flatten().count() {
             MEDIAN_ANSWER_COUNT => {
-                (poll.median_ms, poll.end_ms) = (Some(latency_ms), now_ms + latency_ms.max(MIN_POLL_GRACE_MS))
+                let grace_ms = latency_ms.max(MIN_POLL_GRACE_MS) + poll.tolerance_ms;
+                (poll.median_ms, poll.end_ms) = (Some(latency_ms), now_ms + grace_ms)
             }
             VENUE_COMMITTEE_SIZE => poll.end_ms = now_ms,
             _ => {}
         }
     }
 
-    /// Returns whether a poll has ended.
-    pub fn end_due_poll(&mut self, now_ms: u64) -> bool {
-        let Some(poll) = self.poll.take_if(|poll| poll.end_ms <= now_ms) else { return false };
+    /// If a poll has ended, returns the latency of its median answer or of the leader's, whichever is later. That
+    /// is `u64::MAX` if either is missing.
+    pub fn end_due_poll(&mut self, now_ms: u64) -> Option<u64> {
+        let poll = self.poll.take_if(|poll| poll.end_ms <= now_ms)?;
         if let Some(median_ms) = poll.median_ms {
             for (member, latency_ms) in self.members.iter_mut().zip(poll.latencies_ms) {
-                let is_late = latency_ms.is_none_or(|latency_ms| is_outlier(latency_ms, median_ms));
+                let is_late = latency_ms.is_none_or(|latency_ms| {
+                    is_outlier(latency_ms.saturating_sub(poll.tolerance_ms), median_ms)
+                });
                 member.record_poll(is_late);
                 member.is_silent |= latency_ms.is_none();
             }
         }
+        let latencies_ms = poll.median_ms.zip(poll.latencies_ms[self.leader]);
         self.select_leader(now_ms);
         let leader = &self.members[self.leader];
         let is_in_doubt = leader.is_silent || leader.late_polls & 0b111 != 0;
         self.next_poll_ms = now_ms + if is_in_doubt { DOUBT_POLL_INTERVAL_MS } else { POLL_INTERVAL_MS };
-        true
+        Some(latencies_ms.map_or(u64::MAX, |(median_ms, leader_ms)| median_ms.max(leader_ms)))
     }
 
     pub fn record_disconnect(&mut self, now_ms: u64, member: usize) {
@@ -179,7 +187,7 @@ mod tests {
         round: u64,
         latencies_ms: [u64; VENUE_COMMITTEE_SIZE],
     ) -> usize {
-        selector.start_poll(round * 1_000, round, 900);
+        selector.start_poll(round * 1_000, round, 900, 0);
         for elapsed_ms in 0..1_000 {
             for member in (0..VENUE_COMMITTEE_SIZE).filter(|member| latencies_ms[*member] == elapsed_ms) {
                 selector.record_acknowledgement(round * 1_000 + elapsed_ms, member, round);
@@ -187,6 +195,27 @@ mod tests {
             selector.end_due_poll(round * 1_000 + elapsed_ms);
         }
         selector.get_leader()
+    }
+
+    #[test]
+    fn report_the_later_of_the_median_answer_and_the_leaders() {
+        for (latencies_ms, expected_ms) in [
+            ([5, 5, 5, 5, 5, 900, 900], 5),
+            ([5, 5, 5, 300, 300, 300, 300], 300),
+            ([90, 5, 5, 5, 5, 5, 5], 90),
+            ([300, 5, 5, 5, 5, 5, 5], u64::MAX),
+            ([5, 5, 5, 950, 950, 950, 950], u64::MAX),
+        ] {
+            let mut selector = LeaderSelector::new(0);
+            selector.start_poll(0, 1, 900, 0);
+            let latency_ms = (0..1_000).find_map(|now_ms| {
+                for member in (0..VENUE_COMMITTEE_SIZE).filter(|member| latencies_ms[*member] == now_ms) {
+                    selector.record_acknowledgement(now_ms, member, 1);
+                }
+                selector.end_due_poll(now_ms)
+            });
+            assert_eq!(latency_ms, Some(expected_ms), "latencies_ms {latencies_ms:?}");
+        }
     }
 
     #[test]

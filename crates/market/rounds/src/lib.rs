@@ -7,7 +7,10 @@ mod latency;
 mod leader;
 mod link;
 mod queues;
+mod races;
+mod saturation;
 
 pub use latency::{LatencyEstimator, is_outlier};
 pub use link::VenueLink;
-pub use queues::{ROUND_INTERVAL_MS, RoundQueues};
+pub use queues::RoundQueues;
+pub use saturation::Saturation;

@@ -96,6 +96,12 @@ impl<C: Core> Core for Joining<C> {
         }
     }
 
+    fn set_cpu_pressure(&mut self, pressure: vireo_runtime::CpuPressure) {
+        if let State::Running(core) = &mut self.0 {
+            core.set_cpu_pressure(pressure);
+        }
+    }
+
     fn report_metrics(&self, now_ms: u64, report: &mut Report) {
         if let Some(core) = self.get_core() {
             core.report_metrics(now_ms, report);

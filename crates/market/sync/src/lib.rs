@@ -11,9 +11,13 @@ mod messages;
 mod price_check;
 mod publisher;
 mod store;
+mod upload;
 
 pub use joining::Joining;
 pub use market::{MarketCore, MarketFollower, list_market_holders};
 pub use messages::{MarketMessage, compute_reservation_digest};
 pub use publisher::{Delivery, Publisher};
-pub use store::{MarketStore, UpdatesFile, check_committed_updates, read_market};
+pub use store::{
+    MarketStore, UPDATES_FILE, UpdatesFile, check_committed_updates, encode_updates, read_market,
+};
+pub use upload::PublicationPart;

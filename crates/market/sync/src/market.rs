@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
 use vireo_crypto::{PublicKey, Secret, Signature, SigningKey};
-use vireo_market::{Market, MarketUpdate, RollResolver, list_market_commitments};
+use vireo_market::{Market, MarketUpdate, PricePublication, RollResolver, list_market_commitments};
 use vireo_metrics::Report;
 use vireo_protocol::{
     ChangeAction, Configuration, Header, SignedChange,
@@ -13,8 +13,11 @@ use vireo_protocol::{
 use vireo_runtime::{Core, Effects, Input};
 
 use crate::{
-    MarketMessage, MarketStore, check_committed_updates, header_reader::HeaderReader,
-    messages::compute_reservation_digest, price_check::PriceCheck,
+    MarketMessage, MarketStore, PublicationPart, check_committed_updates,
+    header_reader::HeaderReader,
+    messages::compute_reservation_digest,
+    price_check::PriceCheck,
+    upload::{Upload, UploadProgress},
 };
 
 /// The operator who submits an update also sends it to every node, so a first fetch would usually be too early.
@@ -55,9 +58,10 @@ pub(crate) fn list_decision_nodes(configuration: &Configuration) -> impl Iterato
 
 /// Returns the nodes that may see the market: gateways, issuers, and the decision nodes of active venues.
 pub fn list_market_holders(configuration: &Configuration, market: &Market) -> BTreeSet<PublicKey> {
-    let gateways = market.members.iter().map(|member| member.gateway);
-    let holders =
-        gateways.chain(configuration.issuers.iter().copied()).chain(list_decision_nodes(configuration));
+    let gateways = market.get_gateways().iter().copied();
+    let issuers =
+        configuration.issuers.iter().map(|account| configuration.get_accounts().get_issuer_key(*account));
+    let holders = gateways.chain(issuers).chain(list_decision_nodes(configuration));
     // A member's descriptor names its gateway, and the operators could overlook that this is a settlement node.
     holders.filter(|key| !configuration.settlement_nodes.contains(key)).collect()
 }
@@ -100,6 +104,7 @@ pub struct MarketFollower<C> {
     /// When the next scheduled roll is expected to be due.
     next_roll_ms: Option<u64>,
     reservation: Option<Reservation>,
+    upload: Upload,
     price_check: PriceCheck,
 }
 
@@ -129,6 +134,7 @@ impl<C: MarketCore> MarketFollower<C> {
             observed_height: 0,
             next_roll_ms: None,
             reservation: None,
+            upload: Upload::default(),
             price_check: PriceCheck::default(),
         }
     }
@@ -160,22 +166,22 @@ impl<C: MarketCore> MarketFollower<C> {
             }
             // No node fetches from a retired or replaced decision node, so it must not count towards a publisher's quorum.
             Ok(MarketMessage::Reserve { .. }) if !self.is_holder(&self.own_key) => return,
-            Ok(MarketMessage::Reserve { unix_ms, signature }) => {
-                return self.reserve_time(envelope.peer, unix_ms, &signature, &mut effects.outbox);
+            Ok(MarketMessage::Reserve { unix_ms, signature, published_unix_ms }) => {
+                let Some(is_granted) = self.reserve_time(envelope.peer, unix_ms, &signature) else { return };
+                let publication = (self.market.history.publication.clone())
+                    .filter(|latest| is_granted && latest.published_unix_ms > published_unix_ms);
+                let reply =
+                    MarketMessage::Reserved { unix_ms: self.get_reserved_unix_ms(), is_granted, publication };
+                return effects.outbox.send(envelope.peer, &reply);
             }
             Ok(MarketMessage::Updates { first_index, updates }) => {
                 self.apply_updates(now_ms, first_index, updates, effects)
             }
             Ok(MarketMessage::Publication(publication)) => {
-                let (unix_ms, published_unix_ms) =
-                    (self.get_reserved_unix_ms(), publication.published_unix_ms);
-                if let Some(market) = self.market.apply_publication(publication) {
-                    self.replace_market(now_ms, Arc::new(market), effects);
-                }
-                if published_unix_ms < unix_ms {
-                    let refusal = MarketMessage::Reserved { unix_ms, is_granted: false, publication: None };
-                    return effects.outbox.send(envelope.peer, &refusal);
-                }
+                return self.handle_publication(now_ms, envelope.peer, publication, effects);
+            }
+            Ok(MarketMessage::PublicationPart(part)) => {
+                return self.handle_part(now_ms, envelope.peer, part, effects);
             }
             Ok(MarketMessage::Stored { published_unix_ms, .. })
                 if list_decision_nodes(self.core.get_configuration()).any(|key| key == envelope.peer) =>
@@ -199,23 +205,65 @@ impl<C: MarketCore> MarketFollower<C> {
         reservation.map_or(0, |reservation| reservation.unix_ms).max(self.market.get_published_unix_ms())
     }
 
-    fn reserve_time(&mut self, sender: PublicKey, unix_ms: u64, signature: &Signature, outbox: &mut Outbox) {
+    /// Returns whether `unix_ms` is reserved for `sender`, or `None` unless the publisher has signed that request.
+    fn reserve_time(&mut self, sender: PublicKey, unix_ms: u64, signature: &Signature) -> Option<bool> {
         let digest = compute_reservation_digest(&self.market, sender, unix_ms);
-        let Some(publisher) =
-            self.market.price_publisher.filter(|key| key.verify(&digest, signature).is_ok())
-        else {
-            return;
-        };
+        let publisher = self.market.price_publisher.filter(|key| key.verify(&digest, signature).is_ok())?;
         let reservation = Some(Reservation { publisher, sender, unix_ms });
         if unix_ms > self.get_reserved_unix_ms() {
             self.reservation = reservation;
         }
-        let is_granted = self.reservation == reservation && unix_ms > self.market.get_published_unix_ms();
-        let publication = self.market.history.publication.clone().filter(|_| is_granted);
-        outbox.send(
-            sender,
-            &MarketMessage::Reserved { unix_ms: self.get_reserved_unix_ms(), is_granted, publication },
-        );
+        Some(self.reservation == reservation && unix_ms > self.market.get_published_unix_ms())
+    }
+
+    fn handle_part(
+        &mut self,
+        now_ms: u64,
+        peer: PublicKey,
+        part: PublicationPart,
+        effects: &mut Effects<C::Completion>,
+    ) {
+        let unix_ms = part.unix_ms;
+        if self.reserve_time(peer, unix_ms, &part.signature).is_none() {
+            return;
+        }
+        if unix_ms < self.get_reserved_unix_ms() || unix_ms == self.market.get_published_unix_ms() {
+            return self.confirm_publication(peer, unix_ms, &mut effects.outbox);
+        }
+        match self.upload.add_part(peer, part) {
+            UploadProgress::Incomplete { part_count } => {
+                effects.outbox.send(peer, &MarketMessage::PartsStored { part_count })
+            }
+            UploadProgress::Complete(publication) => {
+                self.handle_publication(now_ms, peer, publication.into(), effects)
+            }
+            UploadProgress::Invalid => {}
+        }
+    }
+
+    fn handle_publication(
+        &mut self,
+        now_ms: u64,
+        peer: PublicKey,
+        publication: Arc<PricePublication>,
+        effects: &mut Effects<C::Completion>,
+    ) {
+        let unix_ms = publication.published_unix_ms;
+        if let Some(market) = self.market.apply_publication(publication) {
+            self.replace_market(now_ms, Arc::new(market), effects);
+        }
+        self.confirm_publication(peer, unix_ms, &mut effects.outbox);
+    }
+
+    /// Reports this node's publication, or refuses the one of `published_unix_ms` if a later time is reserved.
+    fn confirm_publication(&self, peer: PublicKey, published_unix_ms: u64, outbox: &mut Outbox) {
+        let reply = match self.get_reserved_unix_ms() {
+            unix_ms if published_unix_ms < unix_ms => {
+                MarketMessage::Reserved { unix_ms, is_granted: false, publication: None }
+            }
+            _ => MarketMessage::create_report(&self.market),
+        };
+        outbox.send(peer, &reply);
     }
 
     fn stage_update(
@@ -455,6 +503,10 @@ impl<C: MarketCore> Core for MarketFollower<C> {
 
     fn is_ready(&self) -> bool {
         self.core.is_ready()
+    }
+
+    fn set_cpu_pressure(&mut self, pressure: vireo_runtime::CpuPressure) {
+        self.core.set_cpu_pressure(pressure);
     }
 
     fn set_fenced(&mut self, is_fenced: bool) {

@@ -10,6 +10,8 @@ use vireo_protocol::{
     wire::{Channel, Message},
 };
 
+use crate::PublicationPart;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum MarketMessage {
     /// Asks for the updates from `first_index` on, and for a publication after `published_unix_ms`. Only a holder of
@@ -26,9 +28,14 @@ pub enum MarketMessage {
     /// The sender has synced the update, and applies it once the ledger commits to it. It signs the change's staging digest.
     Staged { signature: Signature },
     /// Asks the recipient to confirm no publication before `unix_ms`. The answer is [`Self::Reserved`].
-    Reserve { unix_ms: u64, signature: Signature },
-    /// The latest time that is reserved or published, whether it is reserved for the recipient, and the sender's publication.
+    Reserve { unix_ms: u64, signature: Signature, published_unix_ms: u64 },
+    /// The latest time that is reserved or published, whether it is reserved for the recipient, and the sender's publication
+    /// if that follows the recipient's `published_unix_ms`.
     Reserved { unix_ms: u64, is_granted: bool, publication: Option<Arc<PricePublication>> },
+    /// The answer is [`Self::PartsStored`] until the publication is complete, and then that to [`Self::Publication`].
+    PublicationPart(PublicationPart),
+    /// The sender has the first `part_count` parts of the recipient's publication.
+    PartsStored { part_count: u32 },
 }
 
 /// Returns what the price publisher signs to let the transport key `sender` reserve `unix_ms`.

@@ -9,7 +9,7 @@ use vireo_protocol::{Configuration, limits::DECISION_QUORUM, wire::Outbox};
 use crate::{MarketMessage, market::list_decision_nodes};
 
 const PROBE_INTERVAL_MS: u64 = 500;
-/// Allows one fetch for the answers to a probe, since a publication can have 1 MB.
+/// Allows one fetch for the answers to a probe, since a publication can have megabytes.
 const MIN_FETCH_INTERVAL_MS: u64 = PROBE_INTERVAL_MS / 2;
 
 #[derive(Default)]

@@ -1,24 +1,28 @@
 //! Sends market updates and price publications to the nodes that hold the market.
 
-use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
 use tokio::time::{Instant, sleep, sleep_until};
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::{Market, MarketUpdate, ReferenceData};
 use vireo_protocol::{
-    Configuration, SignedChange, StagedChange, VenueId, limits::DECISION_QUORUM, wire::Outbox,
+    Configuration, SignedChange, StagedChange, VenueId, limits::DECISION_QUORUM, wire::Envelope,
 };
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
 use crate::{
     MarketMessage, list_market_holders, market::list_decision_nodes, messages::compute_reservation_digest,
+    upload::split_publication,
 };
 
 /// A node refuses an update until it has read the digest from the ledger. The interval doubles with each send.
 const FIRST_RESEND_INTERVAL: Duration = Duration::from_millis(100);
-/// Below what a node accepts from an unknown peer: about 31,000 ISINs.
-const MAX_PUBLICATION_BYTES: usize = 1_000_000;
 /// How long an exchange waits for the nodes that are down, if enough others have answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A publication that met a concurrent one starts again after a random delay of up to this plus four times its duration.
@@ -74,7 +78,7 @@ impl Publisher<'_> {
             _ => false,
         };
         let find_quorum = || StagedChange::from_signatures(self.configuration, signed, &signatures.borrow());
-        self.exchange_messages(market, &message, handle_reply, || find_quorum().is_some()).await?;
+        self.exchange_messages(market, &[message], handle_reply, || find_quorum().is_some()).await?;
         find_quorum()
             .with_context(|| format!("no venue has {DECISION_QUORUM} decision nodes that have confirmed"))
     }
@@ -84,7 +88,7 @@ impl Publisher<'_> {
         let expected = first_index + market.list_updates(first_index).len() as u64;
         let is_stored =
             |_, reply| matches!(reply, MarketMessage::Stored { sequence, .. } if sequence >= expected);
-        self.exchange_messages(market, &MarketMessage::from_market(market, first_index), is_stored, || true)
+        self.exchange_messages(market, &[MarketMessage::from_market(market, first_index)], is_stored, || true)
             .await
     }
 
@@ -108,19 +112,17 @@ impl Publisher<'_> {
                 next_ms.context("no publication can follow the latest; appoint another publisher")?;
             let unix_ms = next_ms.max(start_unix_ms + started_at.elapsed().as_millis() as u64);
             let digest = compute_reservation_digest(&market, self.signing_key.get_public_key(), unix_ms);
-            let request = MarketMessage::Reserve { unix_ms, signature: publisher_key.sign(&digest) };
-            let (mut votes, _) = self.collect_votes(&mut market, &request, unix_ms).await?;
+            let (signature, published_unix_ms) =
+                (publisher_key.sign(&digest), market.get_published_unix_ms());
+            let request = MarketMessage::Reserve { unix_ms, signature, published_unix_ms };
+            let (mut votes, _) = self.collect_votes(&mut market, &[request], unix_ms).await?;
             if votes.is_accepted() && market.get_published_unix_ms() < unix_ms {
                 let publication =
                     Arc::new(market.sign_publication(load_changes(&market)?, unix_ms, publisher_key));
-                let byte_count = borsh::object_length(&publication)?;
-                anyhow::ensure!(
-                    byte_count <= MAX_PUBLICATION_BYTES,
-                    "the publication has {byte_count} bytes, expected at most {MAX_PUBLICATION_BYTES}"
-                );
-                let message = MarketMessage::Publication(publication.clone());
+                let parts = split_publication(&publication, signature)?;
+                let messages = Vec::from_iter(parts.into_iter().map(MarketMessage::PublicationPart));
                 let delivery;
-                (votes, delivery) = self.collect_votes(&mut market, &message, unix_ms).await?;
+                (votes, delivery) = self.collect_votes(&mut market, &messages, unix_ms).await?;
                 if votes.is_accepted() {
                     return Ok((market.apply_publication(publication).unwrap_or(market), delivery));
                 }
@@ -140,7 +142,7 @@ impl Publisher<'_> {
     async fn collect_votes(
         &self,
         market: &mut Market,
-        message: &MarketMessage,
+        messages: &[MarketMessage],
         unix_ms: u64,
     ) -> anyhow::Result<(Votes, Delivery)> {
         let (mut votes, mut latest) = (Votes::default(), None);
@@ -168,7 +170,7 @@ impl Publisher<'_> {
             reserved_ms >= unix_ms
         };
         let delivery = self
-            .exchange_messages(market, message, handle_reply, || true)
+            .exchange_messages(market, messages, handle_reply, || true)
             .await
             .context("the publication is not confirmed")?;
         if let Some(latest) = latest {
@@ -177,12 +179,14 @@ impl Publisher<'_> {
         Ok((votes, delivery))
     }
 
-    /// Repeats `message` to each holder until `handle_reply` returns true for one of its replies. Its first argument is
-    /// the sender. Only decision nodes get an update that is not final. A quorum of them suffices once `is_sufficient` holds.
+    /// Repeats a message to each holder until `handle_reply` returns true for one of its replies. Its first argument is
+    /// the sender. The message is the first of `messages`, or the one that the holder has asked for.
+    ///
+    /// Only decision nodes get an update that is not final. A quorum of them suffices once `is_sufficient` holds.
     async fn exchange_messages(
         &self,
         market: &Market,
-        message: &MarketMessage,
+        messages: &[MarketMessage],
         mut handle_reply: impl FnMut(PublicKey, MarketMessage) -> bool,
         is_sufficient: impl Fn() -> bool,
     ) -> anyhow::Result<Delivery> {
@@ -194,15 +198,20 @@ impl Publisher<'_> {
         endpoint.add_changed_peers(self.configuration);
         market.history.gateway_addresses.iter().for_each(|(key, address)| endpoint.add_peer(*key, address));
         let decision_nodes: BTreeSet<PublicKey> = list_decision_nodes(self.configuration).collect();
-        let (mut unconfirmed_keys, straggler_timeout) = match message {
+        let (mut unconfirmed_keys, straggler_timeout) = match messages[0] {
             MarketMessage::Stage { .. } => (decision_nodes.clone(), Duration::ZERO),
             _ => (list_market_holders(self.configuration, market), STRAGGLER_TIMEOUT),
         };
         let (holder_count, started_at) = (unconfirmed_keys.len(), Instant::now());
         let (mut decision_node_count, mut resend_at, mut resend_interval) =
             (0, started_at, FIRST_RESEND_INTERVAL);
+        let envelopes = Vec::from_iter(
+            messages.iter().map(|message| Envelope::new(self.signing_key.get_public_key(), message)),
+        );
+        let send_message = |peer, index: usize| endpoint.send(Envelope { peer, ..envelopes[index].clone() });
+        let mut message_indexes = BTreeMap::new();
         while !unconfirmed_keys.is_empty() {
-            let lacks_venue = matches!(message, MarketMessage::Publication(_))
+            let lacks_venue = matches!(messages[0], MarketMessage::PublicationPart(_))
                 && !self.list_unconfirmed_venues(&unconfirmed_keys).is_empty();
             let timeout = if decision_node_count >= DECISION_QUORUM && !lacks_venue && is_sufficient() {
                 straggler_timeout
@@ -212,18 +221,23 @@ impl Publisher<'_> {
             tokio::select! {
                 () = sleep_until(started_at + timeout) => break,
                 () = sleep_until(resend_at) => {
-                    let mut outbox = Outbox::default();
-                    outbox.broadcast(unconfirmed_keys.clone(), message);
-                    endpoint.send_outbox(&mut outbox);
+                    for peer in &unconfirmed_keys {
+                        send_message(*peer, message_indexes.get(peer).copied().unwrap_or(0));
+                    }
                     resend_at = Instant::now() + resend_interval;
                     resend_interval = STRAGGLER_TIMEOUT.min(2 * resend_interval);
                 }
                 Some(event) = events.recv() => {
-                    if let TransportEvent::Message(envelope) = event
-                        && envelope.decode().is_ok_and(|reply| handle_reply(envelope.peer, reply))
-                        && unconfirmed_keys.remove(&envelope.peer)
-                    {
-                        decision_node_count += usize::from(decision_nodes.contains(&envelope.peer));
+                    let TransportEvent::Message(envelope) = event else { continue };
+                    let (peer, Ok(reply)) = (envelope.peer, envelope.decode()) else { continue };
+                    if let MarketMessage::PartsStored { part_count } = reply {
+                        let index = part_count as usize;
+                        if index < messages.len() && message_indexes.insert(peer, index) != Some(index) {
+                            send_message(peer, index);
+                        }
+                    } else if unconfirmed_keys.contains(&peer) && handle_reply(peer, reply) {
+                        unconfirmed_keys.remove(&peer);
+                        decision_node_count += usize::from(decision_nodes.contains(&peer));
                     }
                 }
             }

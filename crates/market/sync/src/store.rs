@@ -12,9 +12,11 @@ use vireo_market::{
     CommittedUpdate, Market, MarketUpdate, PricePublication, ScheduledRoll, list_market_commitments,
 };
 use vireo_protocol::Configuration;
-use vireo_runtime::{FormatVersion, NodeConfig, read_json, read_secret_json, write_secret_json};
+use vireo_runtime::{
+    FormatVersion, NodeConfig, encode_json, read_json, read_secret_json, write_private_file,
+};
 
-const UPDATES_FILE: &str = "market-updates.json";
+pub const UPDATES_FILE: &str = "market-updates.json";
 const RECOVERY_ADVICE: &str = "delete the file, and then restart its node or run `vireo market fetch`";
 
 pub trait MarketStore {
@@ -90,16 +92,20 @@ impl UpdatesFile {
 
 impl MarketStore for UpdatesFile {
     fn save_market(&mut self, market: &Market) -> anyhow::Result<()> {
-        let content = Content {
-            version: FormatVersion,
-            updates: market.history.updates.clone(),
-            scheduled_rolls: market.history.scheduled_rolls.clone(),
-            publication: market.history.publication.clone(),
-            staged_updates: market.history.staged_updates.clone(),
-            checksum: Some(compute_checksum(&market.history.updates, &market.history.scheduled_rolls)),
-        };
-        Ok(write_secret_json(&self.0, &content)?)
+        Ok(write_private_file(&self.0, &encode_updates(market))?)
     }
+}
+
+/// Returns the content of the [`UpdatesFile`] from which `market` is recovered.
+pub fn encode_updates(market: &Market) -> Vec<u8> {
+    encode_json(&Content {
+        version: FormatVersion,
+        updates: market.history.updates.clone(),
+        scheduled_rolls: market.history.scheduled_rolls.clone(),
+        publication: market.history.publication.clone(),
+        staged_updates: market.history.staged_updates.clone(),
+        checksum: Some(compute_checksum(&market.history.updates, &market.history.scheduled_rolls)),
+    })
 }
 
 /// Reads a market file, and applies the [`UpdatesFile`] beside it.

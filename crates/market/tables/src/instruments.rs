@@ -4,15 +4,14 @@ use std::{collections::BTreeMap, num::NonZeroU64, path::Path};
 
 use vireo_market::{
     BondInstrument, Collar, CouponFrequency, CouponRate, Currency, DayCount, DecimalError, Instrument,
-    InstrumentError, InstrumentId, InstrumentKind, MAX_EX_DIVIDEND_DAYS, ReferencePrice, parse_amount,
+    InstrumentError, InstrumentId, InstrumentKind, MAX_EX_DIVIDEND_DAYS, MAX_INSTRUMENTS,
+    MAX_SETTLEMENT_DAYS, ReferencePrice, parse_amount,
 };
 
 use crate::{
     Column, ColumnKind, IdIndex, InputError, Keyword, Row, Table, TableOptions,
     reference_data::{COLLAR_PERCENT, CURRENCY, REFERENCE_PRICE, StatedPrice},
 };
-
-pub const MAX_INSTRUMENTS: usize = 100_000;
 
 pub const INSTRUMENT_ID: Column = Column::required("instrument_id", ColumnKind::Text);
 const KIND: Column = Column::required("kind", ColumnKind::Text);
@@ -27,6 +26,7 @@ const PENULTIMATE_COUPON_DATE: Column = Column::optional("penultimate_coupon_dat
 const EX_DIVIDEND_DAYS: Column = Column::optional("ex_dividend_days", ColumnKind::Amount);
 const MIN_DENOMINATION: Column = Column::optional("min_denomination", ColumnKind::Amount);
 const DENOMINATION_INCREMENT: Column = Column::optional("denomination_increment", ColumnKind::Amount);
+const SETTLEMENT_DAYS: Column = Column::optional("settlement_days", ColumnKind::Amount);
 const BOND_COLUMNS: [Column; 10] = [
     COUPON_PERCENT,
     COUPON_FREQUENCY,
@@ -40,7 +40,7 @@ const BOND_COLUMNS: [Column; 10] = [
     DENOMINATION_INCREMENT,
 ];
 pub const INSTRUMENTS_FILE: &str = "instruments.csv";
-pub const INSTRUMENT_COLUMNS: [Column; 16] = [
+pub const INSTRUMENT_COLUMNS: [Column; 17] = [
     INSTRUMENT_ID,
     KIND,
     CURRENCY,
@@ -57,6 +57,7 @@ pub const INSTRUMENT_COLUMNS: [Column; 16] = [
     COLLAR_PERCENT,
     MIN_DENOMINATION,
     DENOMINATION_INCREMENT,
+    SETTLEMENT_DAYS,
 ];
 
 /// The values of the `kind` column.
@@ -81,6 +82,8 @@ impl Keyword for Kind {
 pub struct InstrumentFile {
     pub instruments: Vec<Instrument>,
     pub stated_prices: BTreeMap<InstrumentId, StatedPrice>,
+    /// Of the rows that state them.
+    pub settlement_days: BTreeMap<InstrumentId, u8>,
     /// Resolves an id to its index in `instruments`.
     pub ids: IdIndex,
 }
@@ -106,7 +109,8 @@ impl InstrumentFile {
         options: &TableOptions,
         check_row: impl Fn(&Row<'_>, &Instrument, StatedPrice) -> Result<(), InputError>,
     ) -> Result<Self, InputError> {
-        let (mut instruments, mut stated_prices) = (Vec::new(), BTreeMap::new());
+        let (mut instruments, mut stated_prices, mut settlement_days) =
+            (Vec::new(), BTreeMap::new(), BTreeMap::new());
         let mut ids = IdIndex::new(INSTRUMENTS_FILE, MAX_INSTRUMENTS);
         Table::open_with_options(path, &INSTRUMENT_COLUMNS, options)?.visit_rows(|row| {
             ids.define_id(row, INSTRUMENT_ID)?;
@@ -114,10 +118,14 @@ impl InstrumentFile {
             let price = StatedPrice::parse_row(row, &instrument)?;
             check_row(row, &instrument, price)?;
             stated_prices.insert(instrument.id.clone(), price);
+            let day_count = row.parse_optional(SETTLEMENT_DAYS, |column| {
+                row.parse_integer(column, 0..=MAX_SETTLEMENT_DAYS.into())
+            })?;
+            settlement_days.extend(day_count.map(|count| (instrument.id.clone(), count as u8)));
             instruments.push(instrument);
             Ok(())
         })?;
-        Ok(Self { instruments, stated_prices, ids })
+        Ok(Self { instruments, stated_prices, settlement_days, ids })
     }
 
     /// Returns the stated reference prices, with the default collar where a row has none.

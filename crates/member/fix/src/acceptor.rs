@@ -11,13 +11,14 @@ use vireo_gateway::{
 };
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{CertifiedHeader, NetworkId};
+use vireo_replication::Continuity;
 
 use crate::{
     ACCEPTOR_COMP_ID, Action, ConnectionId, Effects, Time,
     codec::{Body, Header, Message, MessageType, find_frame_length, find_garbled_length, tag},
     context::Context,
     instruments::Instruments,
-    member::{Member, MemberRecords, RETRY_DELAY_MS},
+    member::{LOGON_SCOPE, Member, MemberRecords, RETRY_DELAY_MS, SessionUser},
     storage::LogWriter,
 };
 
@@ -32,6 +33,8 @@ pub struct AcceptorConfig {
     pub generation_bytes: usize,
     /// One [`Acceptor::advance`] reports at most this many events, so no order waits for the fills of a whole block.
     pub max_events_per_burst: usize,
+    /// Within it, the rules that guard against an older or empty disk do not apply.
+    pub continuity: Continuity,
 }
 
 pub enum Input {
@@ -90,15 +93,28 @@ pub struct Acceptor {
 impl Acceptor {
     /// Recovers the sessions in `entries`, the content of the acceptor's log.
     pub fn new(config: AcceptorConfig, entries: &[Vec<u8>]) -> anyhow::Result<Self> {
-        let AcceptorConfig { network_id, market, credentials, generation_bytes, max_events_per_burst } =
-            config;
+        let AcceptorConfig {
+            network_id,
+            market,
+            credentials,
+            generation_bytes,
+            max_events_per_burst,
+            continuity,
+        } = config;
         let mut unhosted_members = BTreeMap::new();
-        let log = LogWriter::recover(network_id, generation_bytes, entries, |member, change, generation| {
-            let records =
-                unhosted_members.entry(member.clone()).or_insert_with(|| MemberRecords::new(member));
-            records.restore_change(change, generation);
-        })?;
-        let context = Context::new(network_id, market, log);
+        let log = LogWriter::recover(
+            network_id,
+            generation_bytes,
+            continuity.id,
+            entries,
+            |member, change, origin| {
+                let records =
+                    unhosted_members.entry(member.clone()).or_insert_with(|| MemberRecords::new(member));
+                records.restore_change(change, origin);
+            },
+        )?;
+        let context =
+            Context { prior_uptime_ms: continuity.prior_uptime_ms, ..Context::new(network_id, market, log) };
         let events = EventReader {
             cursor: EventCursor::END,
             certificates: BTreeMap::new(),
@@ -137,13 +153,19 @@ impl Acceptor {
         }
     }
 
-    /// Continues under a later market, and opens a session for each newly hosted member.
-    pub fn set_directory(&mut self, Directory { market, credentials }: Directory) {
-        self.context.instruments = Instruments::new(&market);
-        let previous_market = std::mem::replace(&mut self.context.market, market);
-        self.members
-            .iter_mut()
-            .for_each(|member| member.stop_outdated_orders(&mut self.context, &previous_market));
+    /// Continues under a later market and later users, and opens a session for each newly hosted member.
+    pub fn set_directory(&mut self, time: Time, Directory { market, credentials }: Directory) {
+        self.context.time = time;
+        if !Arc::ptr_eq(&market, &self.context.market) {
+            self.context.instruments = Instruments::new(&market);
+            let previous_market = std::mem::replace(&mut self.context.market, market);
+            for member in &mut self.members {
+                member.stop_outdated_orders(&mut self.context, &previous_market);
+                member.check_due_dates(&self.context);
+            }
+        }
+        self.members.iter_mut().for_each(|member| member.update_user(&mut self.context, &credentials));
+        self.changed_members.extend(&self.events.active_members);
         self.credentials = credentials;
         self.add_members();
     }
@@ -234,11 +256,11 @@ impl Acceptor {
         if let Some(first_generation) = log.start_generation() {
             for member in &mut self.members {
                 member.renew_records(log, first_generation);
-                log.flush_entry(Vec::new(), &mut effects.log_commands);
+                log.flush_renewals(&mut effects.log_commands);
             }
             for (member, records) in &mut self.unhosted_members {
                 records.renew_records(log, member, first_generation);
-                log.flush_entry(Vec::new(), &mut effects.log_commands);
+                log.flush_renewals(&mut effects.log_commands);
             }
             log.delete_generations(first_generation, &mut effects.log_commands);
         }
@@ -327,25 +349,34 @@ impl Acceptor {
     fn handle_logon(&mut self, id: ConnectionId, logon: &Message) {
         let sender = logon.find_echo(tag::SENDER_COMP_ID).unwrap_or_default();
         let token = logon.get_text(tag::PASSWORD).unwrap_or_default();
-        let identity =
-            self.credentials.authenticate(token).filter(|identity| identity.member.as_str() == sender);
-        let reason = match identity.map(|identity| self.member_indexes[&identity.member]) {
+        let user = (self.credentials.authenticate(token))
+            .filter(|(principal, _)| principal.identity.member.as_str() == sender)
+            .map(|(principal, scopes)| SessionUser { principal: principal.clone(), scopes });
+        let reason = match user {
             _ if logon.get_type() != Some(MessageType::Logon) => "the first message must be a Logon",
             None if self.credentials.is_awaiting_admission(token) => {
                 "the gateway has not read the member's admission yet; log on again later"
             }
-            None => "Password (554) is not a token of the member in SenderCompID (49)",
-            Some(index) if self.members[index].session.get_connection().is_some() => {
-                "the session is already logged on"
+            None if !self.credentials.are_users_current() => {
+                "the gateway has not read its users yet; log on again later"
             }
-            Some(index) => {
-                let member = self.members[index].get_id().clone();
-                self.context.immediate_actions.push(Action::Authenticate(id, member));
-                let connection = self.connections.get_mut(&id).expect("the connection is open");
-                connection.member_index = Some(index);
-                self.timers.remove(&(connection.logon_deadline_ms, Timer::Logon(id)));
+            None => "Password (554) is not a token of the member in SenderCompID (49)",
+            Some(user) if !user.scopes.allows(LOGON_SCOPE) => {
+                "the user of Password (554) lacks the scope read"
+            }
+            Some(user) => {
+                let index = self.member_indexes[sender];
                 self.changed_members.insert(index);
-                return self.members[index].log_on(&mut self.context, id, logon);
+                self.members[index].yield_session(&mut self.context, user.scopes);
+                if self.members[index].session.get_connection().is_none() {
+                    let member = self.members[index].get_id().clone();
+                    self.context.immediate_actions.push(Action::Authenticate(id, member));
+                    let connection = self.connections.get_mut(&id).expect("the connection is open");
+                    connection.member_index = Some(index);
+                    self.timers.remove(&(connection.logon_deadline_ms, Timer::Logon(id)));
+                    return self.members[index].log_on(&mut self.context, id, logon, user);
+                }
+                "the session is already logged on"
             }
         };
         // A sender that is not a hosted member may be a mistyped token, so it is not logged.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::Digest;
-use vireo_gateway::api::Call;
+use vireo_gateway::api::{Call, OrderReport};
 use vireo_market::{Date, Market, MemberId};
 use vireo_protocol::{NetworkId, Nullifier};
 use vireo_runtime::LogCommand;
@@ -53,6 +53,11 @@ pub(crate) enum Purpose {
         /// Whether the session had the order open when the call started.
         was_order_open: bool,
     },
+    /// Follows a query whose `report` has a booked trade, since an order's status does not change after that.
+    Obligation {
+        id: QueryId,
+        report: Box<OrderReport>,
+    },
     Quote {
         request_id: Digest,
         quote_id: String,
@@ -77,6 +82,8 @@ pub(crate) struct Context {
     pub clock_lag_ms: u64,
     /// The monotonic time of the first [`crate::Acceptor::advance`].
     pub started_ms: Option<u64>,
+    /// How long earlier replicas had run on this log without a possible loss.
+    pub prior_uptime_ms: u64,
     pub network_id: NetworkId,
     pub market: Arc<Market>,
     /// Whether `market` may lack updates from before the gateway started.
@@ -100,6 +107,7 @@ impl Context {
             time: Time::default(),
             clock_lag_ms: 0,
             started_ms: None,
+            prior_uptime_ms: 0,
             network_id,
             instruments: Instruments::new(&market),
             market,
@@ -119,6 +127,11 @@ impl Context {
     /// Returns the time for the terms of orders and quotes, which is never behind the core's.
     pub fn get_market_time(&self) -> UtcTimestamp {
         UtcTimestamp(self.time.utc.0 + self.clock_lag_ms)
+    }
+
+    /// Returns for how long before `monotonic_ms` the log is known to have every message that any acceptor received.
+    pub fn compute_uptime_ms(&self, monotonic_ms: u64) -> u64 {
+        self.prior_uptime_ms + self.started_ms.map_or(0, |started_ms| monotonic_ms.saturating_sub(started_ms))
     }
 
     pub fn get_trade_date(&self) -> Date {

@@ -1,4 +1,4 @@
-//! The FIX 4.4 acceptor of a gateway. `docs/fix.md` specifies its messages.
+//! The FIX 4.4 acceptor of a gateway. `docs/reference/fix.md` specifies its messages.
 //!
 //! [`Acceptor`] is a synchronous state machine, and [`serve`] runs it behind sockets and a durable log. Three
 //! invariants make every fill reach its member exactly once:
@@ -22,6 +22,7 @@ mod reports;
 mod restore;
 mod server;
 mod session;
+mod settlement;
 mod storage;
 mod terms;
 

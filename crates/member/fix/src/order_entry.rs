@@ -7,7 +7,7 @@ use vireo_market::{
     parse_amount,
 };
 use vireo_protocol::{
-    Mode, Side, check_count,
+    Side, check_count,
     limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER},
 };
 
@@ -17,10 +17,11 @@ use crate::{
     instruments::{format_date, get_dealt_currency},
     quote_id::apply_quote_id,
     session::LogonTimes,
+    settlement::{SAME_DAY_TYPE, decode_settlement},
     terms::{
-        LEG_LINE_TAGS, LineTags, SAME_DAY_SETTLEMENT, SINGLE_LINE_TAGS, TermsError, check_number,
-        check_package, check_settlement, check_value, create_unsupported_error, create_value_error,
-        decode_counterparties, decode_instrument, decode_quantity,
+        LEG_LINE_TAGS, LineTags, SINGLE_LINE_TAGS, TermsError, check_number, check_package, check_value,
+        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
+        decode_quantity,
     },
 };
 
@@ -45,7 +46,6 @@ pub(crate) fn decode_order(
     check_value(message, tag::TIME_IN_FORCE, &["0", "3", "4", "6"])?;
     // Quantities are in units.
     check_number(message, tag::QTY_TYPE, &[0])?;
-    check_value(message, tag::SETTLEMENT_MODE, &["O", "P"])?;
     let expiry = match message.find_text(tag::TIME_IN_FORCE)? {
         Some("6") => Some(message.get_timestamp(tag::EXPIRE_TIME)?),
         _ => message.find_timestamp(tag::EXPIRE_TIME)?,
@@ -58,14 +58,21 @@ pub(crate) fn decode_order(
     if !is_stale {
         check_value(message, tag::TRADE_DATE, &[&format_date(trade_date).to_string()])?;
     }
-    let mut settlement_date = None;
-    decode_date(context, message, &SINGLE_LINE_TAGS, trade_date, &mut settlement_date)?;
     let has_limit = message.get_text(tag::ORD_TYPE)? != "1";
-    let lines = if message.get_type() == Some(MessageType::NewOrderMultileg) {
-        decode_legs(context, message, trade_date, &mut settlement_date)?
-    } else {
-        vec![decode_single_line(context, message)?]
-    };
+    let (legs, (instruments, lines)): (_, (Vec<_>, Vec<_>)) =
+        if message.get_type() == Some(MessageType::NewOrderMultileg) {
+            let legs = list_legs(message)?;
+            let decode_leg = |leg| {
+                let instrument = decode_instrument(context, leg, &LEG_LINE_TAGS)?;
+                decode_line(instrument, leg, &LEG_LINE_TAGS).map(|line| (instrument, line))
+            };
+            let lines = legs.iter().map(decode_leg).collect::<Result<_, _>>()?;
+            (legs, lines)
+        } else {
+            (Vec::new(), [decode_single_line(context, message)?].into_iter().unzip())
+        };
+    let (mode, settlement_date) =
+        decode_settlement(&context.market, (message, &legs), &instruments, trade_date, is_quoted)?;
     if lines.iter().any(|line| line.limit_price.is_some()) != has_limit {
         return Err(create_unsupported_error(
             "OrdType (40) must be 2 for an order with a limit price, and 1 for one without",
@@ -87,18 +94,14 @@ pub(crate) fn decode_order(
         reference,
         lines,
         dealers,
-        mode: if message.find_text(tag::SETTLEMENT_MODE)? == Some("O") {
-            Mode::Optimistic
-        } else {
-            Mode::Proven
-        },
+        mode,
         path_count: 1,
         settlement_date,
         lifetime_ms: expiry.filter(|_| !is_stale).map(|expiry| expiry.0 - now_ms),
         received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
         currency_values,
     };
-    if !is_stale && let Some(tag) = find_trade_date_tag(message) {
+    if !is_stale && let Some(tag) = find_trade_date_tag(message, mode.is_netted()) {
         limit_to_trade_date(&context.market, now_ms, tag, &mut order)?;
     }
     if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
@@ -113,10 +116,10 @@ fn decode_reference(message: &Message) -> Result<String, TermsError> {
     Ok(text[..text.floor_char_boundary(MAX_REFERENCE_BYTES)].to_owned())
 }
 
-/// Returns the first tag whose value holds only if the order trades today.
-fn find_trade_date_tag(message: &Message) -> Option<u32> {
+/// Returns the first tag whose value holds only if the order trades today. A netted tenor counts from the business date.
+fn find_trade_date_tag(message: &Message, is_netted: bool) -> Option<u32> {
     let names_trade_date = |&&(tag, value): &&(u32, &[u8])| match tag {
-        tag::SETTL_TYPE | tag::LEG_SETTL_TYPE => value == SAME_DAY_SETTLEMENT.as_bytes(),
+        tag::SETTL_TYPE | tag::LEG_SETTL_TYPE => !is_netted && value == SAME_DAY_TYPE.as_bytes(),
         tag => tag == tag::TRADE_DATE,
     };
     message.list_fields().iter().find(names_trade_date).map(|(tag, _)| *tag)
@@ -154,14 +157,15 @@ pub(crate) fn decode_price_request(
     check_number(message, tag::NO_RELATED_SYM, &[1])?;
     check_number(message, tag::QUOTE_TYPE, &[1])?;
     check_number(message, tag::QTY_TYPE, &[0])?;
-    let mut settlement_date = None;
-    decode_date(context, message, &SINGLE_LINE_TAGS, context.get_trade_date(), &mut settlement_date)?;
+    let (instrument, line) = decode_single_line(context, message)?;
+    let (mode, settlement_date) =
+        decode_settlement(&context.market, (message, &[]), &[instrument], context.get_trade_date(), true)?;
     Ok(NewOrder {
         order_id: message.get_identifier(id_tag)?.to_owned(),
         reference: decode_reference(message)?,
-        lines: vec![decode_single_line(context, message)?],
+        lines: vec![line],
         dealers: decode_counterparties(message, member)?,
-        mode: Mode::Proven,
+        mode,
         path_count: 1,
         settlement_date,
         lifetime_ms: None,
@@ -179,7 +183,7 @@ fn get_first_time(message: &Message) -> Result<UtcTimestamp, FieldError> {
 }
 
 /// A copy of an order from before the acceptor's start is stale at any age. An acceptor that has lost its disk asks
-/// for such copies by itself, and the original may have had a final answer.
+/// for such copies by itself, and the original may have had a final answer. A takeover counts as no start.
 fn is_stale(
     context: &Context,
     logon_times: Option<LogonTimes>,
@@ -190,41 +194,20 @@ fn is_stale(
     // A copy may be read long after it was sent, so its age is compared with the uptime at the Logon that preceded it.
     let sent_ms = (logon_times.filter(|logon| first_time <= logon.sending_time))
         .map_or(context.time.monotonic_ms, |logon| logon.monotonic_ms);
-    let uptime_ms = context.started_ms.map_or(0, |started_ms| sent_ms.saturating_sub(started_ms));
+    let uptime_ms = context.compute_uptime_ms(sent_ms);
     // That age is too small if the engine's clock has stepped back, so the host's clock is compared too.
     let sequence = message.get_number(tag::MSG_SEQ_NUM)?;
     let may_precede_start = logon_times.is_some_and(|logon| sequence < logon.min_new_sequence)
-        && context.started_ms.is_some_and(|started_ms| {
-            first_time.0 + context.time.monotonic_ms.saturating_sub(started_ms) < context.time.utc.0
-        });
+        && first_time.0 + context.compute_uptime_ms(context.time.monotonic_ms) < context.time.utc.0;
     Ok(first_time.0 + MAX_ORDER_AGE_MS < context.time.utc.0
         || (is_copy && may_precede_start)
         || (is_copy && message.get_max_timestamp(tag::SENDING_TIME)?.0 - first_time.0 > uptime_ms))
 }
 
-/// Sets `date` to the settlement date in `fields`, if they name one or ask for T+0. Every date of an order must be
-/// the same.
-///
-/// An earlier business date passes, so that the gateway recognizes a repeated order. It refuses a new one.
-fn decode_date(
-    context: &Context,
-    fields: &Message,
-    tags: &LineTags,
-    trade_date: Date,
-    date: &mut Option<Date>,
-) -> Result<(), TermsError> {
-    let market = &context.market;
-    let is_same_day = fields.find_text(tags.settlement_type)? == Some(SAME_DAY_SETTLEMENT);
-    let same_day_text = is_same_day.then(|| format_date(trade_date).to_string());
-    if let Some(text) = fields.find_text(tags.settlement_date)?.or(same_day_text.as_deref()) {
-        let mut earlier_dates = market.history.rolls.iter().map(|roll| roll.previous_date);
-        let earlier_date = earlier_dates.rfind(|earlier| format_date(*earlier).to_string() == text);
-        date.get_or_insert(earlier_date.unwrap_or(market.settlement_date));
-    }
-    check_settlement(fields, tags, date.unwrap_or(market.settlement_date), trade_date)
-}
-
-fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLine, TermsError> {
+fn decode_single_line<'a>(
+    context: &'a Context,
+    message: &Message,
+) -> Result<(&'a Instrument, NewOrderLine), TermsError> {
     let mut instrument = decode_instrument(context, message, &SINGLE_LINE_TAGS)?;
     // Side and OrderQty refer to Currency, as those of a terms instrument do.
     if matches!(instrument.kind, InstrumentKind::Fx { .. })
@@ -239,26 +222,17 @@ fn decode_single_line(context: &Context, message: &Message) -> Result<NewOrderLi
     if !is_zero && decode_quantity(message, tag::MIN_QTY, instrument)? > Some(line.quantity) {
         return Err(create_unsupported_error("tag 110 must not exceed OrderQty (38)"));
     }
-    Ok(line)
+    Ok((instrument, line))
 }
 
-fn decode_legs(
-    context: &Context,
-    message: &Message,
-    trade_date: Date,
-    settlement_date: &mut Option<Date>,
-) -> Result<Vec<NewOrderLine>, TermsError> {
+fn list_legs<'a>(message: &Message<'a>) -> Result<Vec<Message<'a>>, TermsError> {
     check_value(message, tag::PRICE, &[])?;
     check_package(message)?;
     let legs = message.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
     if legs.len() < 2 {
         return Err(create_unsupported_error("NoLegs (555) must be at least 2"));
     }
-    let decode_leg = |leg| {
-        decode_date(context, leg, &LEG_LINE_TAGS, trade_date, settlement_date)?;
-        decode_line(decode_instrument(context, leg, &LEG_LINE_TAGS)?, leg, &LEG_LINE_TAGS)
-    };
-    legs.iter().map(decode_leg).collect()
+    Ok(legs)
 }
 
 fn decode_line(

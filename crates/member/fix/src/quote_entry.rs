@@ -1,16 +1,17 @@
 //! Decodes a Quote. It is signed as a firm price for the whole request, so any other term is refused.
 
 use vireo_gateway::api::{QuoteRequest, RequestedLine};
-use vireo_market::{Date, MemberId, invert_side};
+use vireo_market::{MemberId, invert_side};
 use vireo_protocol::Side;
 
 use crate::{
     codec::{Message, UtcTimestamp, tag},
     context::Context,
     instruments::{NO_SYMBOL, format_side, get_dealt_currency},
+    settlement::Scope,
     terms::{
-        LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_number, check_package, check_settlement,
-        check_value, create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
+        LEG_LINE_TAGS, SINGLE_LINE_TAGS, TermsError, check_number, check_package, check_value,
+        create_unsupported_error, create_value_error, decode_counterparties, decode_instrument,
         decode_quantity,
     },
 };
@@ -51,7 +52,7 @@ pub(crate) fn decode_quote(
         [line] => {
             check_number(quote, tag::NO_LEGS, &[0])?;
             check_value(quote, tag::LEG_SYMBOL, &[])?;
-            vec![decode_price(context, line, request.settlement_date, quote, false)?]
+            vec![decode_price(context, request, line, quote, false)?]
         }
         _ => decode_package_prices(context, request, quote)?,
     };
@@ -66,20 +67,24 @@ fn decode_package_prices(
     SINGLE_LINE_ONLY_TAGS.into_iter().try_for_each(|tag| check_value(quote, tag, &[]))?;
     check_value(quote, tag::SYMBOL, &[NO_SYMBOL])?;
     check_package(quote)?;
-    check_settlement(quote, &SINGLE_LINE_TAGS, request.settlement_date, context.get_trade_date())?;
+    let instruments = Vec::from_iter(
+        request.lines.iter().filter_map(|line| context.market.get_instrument(&line.instrument)),
+    );
+    Scope { fields: quote, tags: &SINGLE_LINE_TAGS, instruments: &instruments }
+        .check_quote(context, request)?;
     let legs = quote.list_entries(tag::NO_LEGS, tag::LEG_SYMBOL)?;
     if legs.len() != request.lines.len() {
         return Err(create_unsupported_error(format!("NoLegs (555) must be {}", request.lines.len())));
     }
-    let decode_leg = |(line, leg)| decode_price(context, line, request.settlement_date, leg, true);
+    let decode_leg = |(line, leg)| decode_price(context, request, line, leg, true);
     request.lines.iter().zip(&legs).map(decode_leg).collect()
 }
 
 /// Returns the dealer's price for the client's side, if `fields` state no other terms than those of `line`.
 fn decode_price(
     context: &Context,
+    request: &QuoteRequest,
     line: &RequestedLine,
-    settlement_date: Date,
     fields: &Message,
     is_leg: bool,
 ) -> Result<u64, TermsError> {
@@ -96,7 +101,7 @@ fn decode_price(
     if pair.is_some() && fields.find_text(tags.currency)?.is_none() {
         return Err(create_unsupported_error("tag 15 is required for an amount in the terms currency"));
     }
-    check_settlement(fields, tags, settlement_date, context.get_trade_date())?;
+    Scope { fields, tags, instruments: &[instrument] }.check_quote(context, request)?;
     check_value(fields, tags.side, &[&format_side(line.side).to_string()])?;
     // A bid and an offer are always for the base currency.
     let base_side = if pair.is_some() { invert_side(line.side) } else { line.side };

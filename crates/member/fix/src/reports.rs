@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
 use vireo_gateway::api::{Failure, NewOrder, OrderState, TradeLine, TradeStage, TradeStatus};
 use vireo_market::{InstrumentId, InstrumentKind, Market, MemberId, invert_side};
-use vireo_protocol::{Nullifier, Party, Side};
+use vireo_protocol::{Mode, Nullifier, Party, Side};
 
 use crate::{
     codec::{Body, Message, MessageType, UtcTimestamp, tag},
@@ -115,16 +115,33 @@ pub(crate) fn describe_failure(failure: Failure) -> &'static str {
         Failure::Expired => "expired",
         Failure::Cancelled => "cancelled",
         Failure::QuoteTimeout => "quote_timeout",
+        Failure::CreditLimit => "credit_limit",
     }
 }
 
-fn describe_stage(stage: TradeStage) -> &'static str {
+/// Returns whether `trade` is booked, and its due date has passed.
+pub(crate) fn is_failing(market: &Market, trade: &TradeStatus) -> bool {
+    let assets = trade.lines.iter().filter_map(|line| market.get_line_assets(&line.instrument, line.side));
+    trade.lines.first().is_some_and(|line| {
+        trade.is_netted()
+            && line.settlement_date < market.settlement_date
+            && market.compute_due_date(line.settlement_date, assets) < market.settlement_date
+    })
+}
+
+/// A claim is rejected by a challenge. A proven trade is undone only if it is netted, and both parties cancel it.
+fn describe_reversal(trade: &TradeStatus) -> &'static str {
+    if trade.mode == Mode::Proven { "cancelled" } else { "rejected" }
+}
+
+fn describe_stage(trade: &TradeStatus, stage: TradeStage) -> &'static str {
     match stage {
         TradeStage::Pending => "pending",
         TradeStage::Challenged { .. } => "challenged",
         TradeStage::Defended => "defended",
         TradeStage::Settled(_) => "settled",
-        TradeStage::Rejected(_) => "rejected",
+        TradeStage::Booked(_) => "booked",
+        TradeStage::Rejected(_) => describe_reversal(trade),
     }
 }
 
@@ -206,9 +223,10 @@ impl<'a> OrderReporter<'a> {
     fn create_trade_status(self, trade: &TradeStatus, stage: TradeStage) -> Body {
         let status = Status::from_trade(trade, stage);
         let price = trade.lines.first().filter(|_| status == Status::Filled).map(|line| line.price);
+        let text = if is_failing(self.market, trade) { "failing" } else { describe_stage(trade, stage) };
         (Self { subject: Subject::from_trade(trade), ..self })
             .create_report(STATUS_EXECUTION_ID, 'I', status, price)
-            .add_field(tag::TEXT, describe_stage(stage))
+            .add_field(tag::TEXT, text)
     }
 
     fn create_report(
@@ -277,38 +295,49 @@ struct Amounts<'a> {
 }
 
 impl TradeReporter<'_> {
-    /// Returns a fill for each line, and for a proven trade also a Confirmation for each.
+    /// Returns a fill for each line, and for a settled trade also a Confirmation for each.
     pub fn list_first_reports(&self) -> Vec<Body> {
         let (stage, lines) = (self.trade.status.stage, self.list_amounts());
-        let fills = lines
-            .iter()
-            .map(|amounts| self.create_execution(amounts, false).add_field(tag::TEXT, describe_stage(stage)));
-        let has_later_reports = lines.is_empty() || stage != TradeStage::Pending;
+        let fills = lines.iter().map(|amounts| {
+            self.create_execution(amounts, false)
+                .add_field(tag::TEXT, describe_stage(&self.trade.status, stage))
+        });
+        let has_later_reports =
+            lines.is_empty() || !matches!(stage, TradeStage::Pending | TradeStage::Booked(_));
         fills.chain(if has_later_reports { self.list_stage_reports(stage) } else { Vec::new() }).collect()
     }
 
     /// Returns what tells the member that the trade has reached `stage`.
     pub fn list_stage_reports(&self, stage: TradeStage) -> Vec<Body> {
-        let (status, lines) = (&self.trade.status, self.list_amounts());
-        let order = OrderReporter {
+        match stage {
+            TradeStage::Rejected(_) => self.list_cancellations(),
+            TradeStage::Settled(position) if !self.list_amounts().is_empty() => {
+                self.list_confirmations(position.height)
+            }
+            _ => vec![self.create_order_reporter().create_trade_status(&self.trade.status, stage)],
+        }
+    }
+
+    pub fn list_confirmations(&self, height: u64) -> Vec<Body> {
+        self.list_amounts().iter().map(|amounts| self.create_confirmation(amounts, height)).collect()
+    }
+
+    /// Returns what cancels each fill, or the whole order if it has none.
+    pub fn list_cancellations(&self) -> Vec<Body> {
+        let (lines, text) = (self.list_amounts(), describe_reversal(&self.trade.status));
+        if lines.is_empty() {
+            return vec![self.create_order_reporter().create_transition(Status::Canceled, text)];
+        }
+        lines.iter().map(|amounts| self.create_execution(amounts, true).add_field(tag::TEXT, text)).collect()
+    }
+
+    fn create_order_reporter(&self) -> OrderReporter<'_> {
+        OrderReporter {
             market: self.market,
             time: self.time,
             order_id: self.trade.order_id.as_deref(),
-            nullifier: status.nullifier,
-            subject: Subject::from_trade(status),
-        };
-        match stage {
-            TradeStage::Rejected(_) if lines.is_empty() => {
-                vec![order.create_transition(Status::Canceled, "rejected")]
-            }
-            TradeStage::Rejected(_) => lines
-                .iter()
-                .map(|amounts| self.create_execution(amounts, true).add_field(tag::TEXT, "rejected"))
-                .collect(),
-            TradeStage::Settled(position) if !lines.is_empty() => {
-                lines.iter().map(|amounts| self.create_confirmation(amounts, position.height)).collect()
-            }
-            _ => vec![order.create_trade_status(status, stage)],
+            nullifier: self.trade.status.nullifier,
+            subject: Subject::from_trade(&self.trade.status),
         }
     }
 

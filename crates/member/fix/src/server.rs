@@ -2,7 +2,6 @@
 
 use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -12,15 +11,14 @@ use tokio::{
 };
 use vireo_gateway::{
     api::{Call, GatewayClient},
-    front_end::{ByteBudget, Connection, ConnectionSlot, Directory, FrontEnd, Reservation},
+    front_end::{ByteBudget, Connection, ConnectionSlot, Directory, FIX_LOG, FrontEnd, Reservation},
 };
 use vireo_market::MemberId;
-use vireo_runtime::{Log, SystemClock, WallClock, start_log_thread};
+use vireo_runtime::{SystemClock, WallClock};
 
 use crate::{
-    Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time,
-    codec::UtcTimestamp,
-    storage::{LOG_DIRECTORY, check_log_segments},
+    Acceptor, AcceptorConfig, Action, ConnectionId, Input, Time, codec::UtcTimestamp,
+    storage::check_log_entries,
 };
 
 const GENERATION_BYTES: usize = 16 << 20;
@@ -30,7 +28,7 @@ const MAX_QUEUED_INPUTS: usize = 1024;
 const MAX_EVENTS_PER_BURST: usize = 32;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
-/// Serves FIX on `front_end` until its log fails.
+/// Serves FIX on `front_end` until its session ends.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
     let FrontEnd {
         mut listener,
@@ -40,6 +38,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         ledger_clock,
         configuration,
         data_directory,
+        session,
         ..
     } = front_end;
     let Directory { market, credentials } = directory.borrow_and_update().clone();
@@ -49,15 +48,16 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         credentials,
         generation_bytes: GENERATION_BYTES,
         max_events_per_burst: MAX_EVENTS_PER_BURST,
+        continuity: session.get_continuity(),
     };
+    let entries = session.read_log(FIX_LOG).await?;
     let recover_state = move || {
-        let (log, entries) = Log::open(data_directory.join(LOG_DIRECTORY))?;
-        check_log_segments(&data_directory)?;
-        anyhow::Ok((log, Acceptor::new(config, entries.as_slice())?))
+        check_log_entries(&data_directory, &entries)?;
+        Acceptor::new(config, &Vec::from_iter(entries.into_iter().map(|entry| entry.bytes)))
     };
-    let (log, mut acceptor) = tokio::task::spawn_blocking(recover_state).await??;
+    let mut acceptor = tokio::task::spawn_blocking(recover_state).await??;
     let (synced_sender, mut synced_actions) = mpsc::unbounded_channel();
-    let (log_sender, mut log_exit) = start_log_thread(log, synced_sender)?;
+    let log_writer = session.open_writer(FIX_LOG, synced_sender)?;
     let (input_sender, mut input_receiver) = mpsc::channel(MAX_QUEUED_INPUTS);
     let (call_sender, calls) = mpsc::unbounded_channel();
     tokio::spawn(forward_calls(client, calls, input_sender.clone()));
@@ -69,13 +69,25 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         monotonic_ms: started_at.elapsed().as_millis() as u64,
         utc: UtcTimestamp(SystemClock.get_unix_time_ms()),
     };
+    let mut directory_changes = directory.clone();
+    // Returns the current time.
+    let mut update_acceptor = |acceptor: &mut Acceptor| {
+        let (ledger_time_ms, time) = (ledger_clock.estimate_time_ms(), get_time());
+        acceptor.set_clock_lag_ms(ledger_time_ms.unwrap_or(0).saturating_sub(time.utc.0));
+        acceptor.set_catching_up(ledger_time_ms.is_none());
+        acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
+        if directory.has_changed().unwrap_or(false) {
+            acceptor.set_directory(time, directory.borrow_and_update().clone());
+        }
+        time
+    };
     let (mut timer, mut inputs, mut last_id) = (pin!(sleep_until(started_at)), Vec::new(), 0);
     loop {
         let effects = acceptor.advance(get_time());
         if !effects.log_commands.is_empty() {
-            // If the log thread has failed, its exit ends the loop.
-            let _ = log_sender.send(effects.log_commands);
+            log_writer.send_commands(effects.log_commands)?;
         }
+        session.wait_until_unfenced().await?;
         driver.perform_actions(effects.actions);
         let deadline = acceptor
             .get_next_deadline_ms()
@@ -86,10 +98,6 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         let is_due = deadline.is_some_and(|deadline| deadline <= Instant::now());
         // The order is random, so that neither new connections nor the input of open ones starve the other.
         tokio::select! {
-            result = &mut log_exit => {
-                result?.context("the FIX log has failed")?;
-                return Err(anyhow!("the FIX log has stopped"));
-            }
             Some(actions) = synced_actions.recv() => driver.perform_actions(actions),
             (connection, _) = listener.accept_connection() => {
                 last_id += 1;
@@ -97,14 +105,13 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
                 driver.start_connection(last_id, connection);
             }
             _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
-                let (ledger_time_ms, time) = (ledger_clock.estimate_time_ms(), get_time());
-                acceptor.set_clock_lag_ms(ledger_time_ms.unwrap_or(0).saturating_sub(time.utc.0));
-                acceptor.set_catching_up(ledger_time_ms.is_none());
-                acceptor.set_reconnection_period(!readiness.has_reconnection_period_ended());
-                if directory.has_changed()? {
-                    acceptor.set_directory(directory.borrow_and_update().clone());
-                }
+                let time = update_acceptor(&mut acceptor);
                 inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
+            }
+            // A revocation also ends a silent session.
+            result = directory_changes.changed() => {
+                result?;
+                update_acceptor(&mut acceptor);
             }
             // Yielding lets the connections and the calls that this burst has woken run before the next one.
             () = yield_now(), if is_due => {}

@@ -6,9 +6,10 @@
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{path::Path, sync::Arc};
+use vireo_gateway::{api::OrderMode, front_end::FIX_LOG};
 use vireo_market::MemberId;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
-use vireo_runtime::{EntryGeneration, LogCommand, check_segments};
+use vireo_runtime::{EntryGeneration, LogCommand, LogEntry, check_entries, check_segments};
 
 use crate::{
     ACCEPTOR_COMP_ID, Action,
@@ -17,10 +18,8 @@ use crate::{
     session::{SentMessage, SequenceNumbers},
 };
 
-/// Within the gateway's data directory.
-pub(crate) const LOG_DIRECTORY: &str = "fix";
-/// Version 2 appends [`LogRecord::Order`] and version 3 the variants after it, so one decoder reads all.
-const LOG_VERSION: u32 = 3;
+/// Version 2 appends [`LogRecord::Order`] and each later version further variants, so one decoder reads all.
+const LOG_VERSION: u32 = 4;
 /// An entry with this many changes takes no further input, which keeps it below the log's limit on its size.
 const MAX_ENTRY_CHANGES: usize = 16_384;
 const RETAINED_GENERATION_COUNT: u64 = 8;
@@ -43,6 +42,23 @@ pub(crate) enum LogRecord {
     Query(QueryId, Option<Arc<Query>>),
     /// See [`LogWriter::backup_time`]. It belongs to no member, and is repeated in each generation.
     BackupRestored(UtcTimestamp),
+    /// The later changes were written under this [`vireo_replication::Continuity::id`]. It belongs to no member either,
+    /// and is the first change of each start and of each generation.
+    ContinuityStarted(u64),
+    /// Like [`Self::Trade`], once the member has been told that the trade is past its due date.
+    FailingTrade(Nullifier, Arc<PendingTrade>),
+    /// The session's numbers are a backup's, until the next [`Self::SequencesReset`].
+    ResetRequired,
+    /// The other mode that the message of the open order can have meant. See [`crate::settlement::find_earlier_mode`].
+    EarlierMode(Nullifier, OrderMode),
+}
+
+/// Where a recovered change comes from.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub generation: u64,
+    /// Whether only takeovers have followed the change, so that the log has all that was written after it.
+    pub is_continued: bool,
 }
 
 /// A record with the generation of its latest copy in the log.
@@ -80,21 +96,25 @@ pub(crate) struct LogWriter {
     written_bytes: usize,
     /// The start of the earliest backup from which this log was restored. It may lack any later first Logon.
     pub backup_time: Option<UtcTimestamp>,
+    continuity_id: u64,
+    /// The generation to which this writer has last appended a [`LogRecord::ContinuityStarted`].
+    marked_generation: Option<u64>,
 }
 
 impl LogWriter {
-    /// Passes each retained change in `entries` to `restore_change`, oldest first, with its generation.
+    /// Passes each retained change in `entries` to `restore_change`, oldest first.
     pub fn recover(
         network_id: NetworkId,
         generation_bytes: usize,
+        continuity_id: u64,
         entries: &[Vec<u8>],
-        mut restore_change: impl FnMut(&MemberId, LogRecord, u64),
+        mut restore_change: impl FnMut(&MemberId, LogRecord, Origin),
     ) -> anyhow::Result<Self> {
         let header = match entries.last() {
             Some(entry) => EntryHeader { version: LOG_VERSION, ..split_entry(entry, network_id)?.0 },
             None => EntryHeader { version: LOG_VERSION, network_id, generation: 0, first_generation: 0 },
         };
-        let (mut written_bytes, mut backup_time) = (0, None);
+        let (mut written_bytes, mut backup_time, mut is_continued) = (0, None, false);
         for entry in entries {
             let (EntryHeader { generation, .. }, body) = split_entry(entry, network_id)?;
             if generation < header.first_generation {
@@ -106,22 +126,33 @@ impl LogWriter {
             for (member, change) in changes {
                 match change {
                     LogRecord::BackupRestored(time) => backup_time = Some(time),
-                    change => restore_change(&member, change, generation),
+                    LogRecord::ContinuityStarted(id) => is_continued = id == continuity_id,
+                    change => restore_change(&member, change, Origin { generation, is_continued }),
                 }
             }
             written_bytes += if generation == header.generation { entry.len() } else { 0 };
         }
-        Ok(Self { header, changes: Vec::new(), generation_bytes, written_bytes, backup_time })
+        Ok(Self {
+            header,
+            changes: Vec::new(),
+            generation_bytes,
+            written_bytes,
+            backup_time,
+            continuity_id,
+            marked_generation: None,
+        })
     }
 
     pub fn append_backup_time(&mut self) {
         if let Some(time) = self.backup_time {
-            let acceptor_id = ACCEPTOR_COMP_ID.parse().expect("ACCEPTOR_COMP_ID is a valid member id");
-            self.append_change(&acceptor_id, LogRecord::BackupRestored(time));
+            self.append_change(&get_acceptor_id(), LogRecord::BackupRestored(time));
         }
     }
 
     pub fn append_change(&mut self, member: &MemberId, change: LogRecord) {
+        if self.marked_generation.replace(self.header.generation) != Some(self.header.generation) {
+            self.changes.push((get_acceptor_id(), LogRecord::ContinuityStarted(self.continuity_id)));
+        }
         self.changes.push((member.clone(), change));
     }
 
@@ -145,6 +176,15 @@ impl LogWriter {
     pub fn flush_entry(&mut self, actions: Vec<Action>, commands: &mut Vec<LogCommand<Vec<Action>>>) {
         if !self.changes.is_empty() || !actions.is_empty() {
             self.write_entry((!actions.is_empty()).then_some(actions), commands);
+        }
+    }
+
+    /// Writes the appended copies of older records. They need not be atomic, and only credit limits bound their count.
+    pub fn flush_renewals(&mut self, commands: &mut Vec<LogCommand<Vec<Action>>>) {
+        let mut changes = std::mem::take(&mut self.changes).into_iter();
+        while changes.len() > 0 {
+            self.changes.extend(changes.by_ref().take(MAX_ENTRY_CHANGES));
+            self.write_entry(None, commands);
         }
     }
 
@@ -174,16 +214,28 @@ impl LogWriter {
     }
 }
 
+fn get_acceptor_id() -> MemberId {
+    ACCEPTOR_COMP_ID.parse().expect("ACCEPTOR_COMP_ID is a valid member id")
+}
+
 /// Fails if the FIX log in `data_directory` lacks a segment of a retained generation.
 pub fn check_log_segments(data_directory: &Path) -> anyhow::Result<()> {
-    check_segments(&data_directory.join(LOG_DIRECTORY), |mut entry| {
-        let EntryHeader { version, generation, first_generation, .. } =
-            EntryHeader::deserialize(&mut entry).context("a FIX log entry has no header")?;
-        Ok(EntryGeneration {
-            generation,
-            first_needed_generation: first_generation,
-            keeps_predecessor: version > 2,
-        })
+    check_segments(&data_directory.join(FIX_LOG), read_generation)
+}
+
+/// Like [`check_log_segments`], given the `entries` of that log.
+pub(crate) fn check_log_entries(data_directory: &Path, entries: &[LogEntry]) -> anyhow::Result<()> {
+    let generations = entries.iter().map(|entry| Ok((entry.position, read_generation(&entry.bytes)?)));
+    check_entries(&data_directory.join(FIX_LOG), generations)
+}
+
+fn read_generation(mut entry: &[u8]) -> anyhow::Result<EntryGeneration> {
+    let EntryHeader { version, generation, first_generation, .. } =
+        EntryHeader::deserialize(&mut entry).context("a FIX log entry has no header")?;
+    Ok(EntryGeneration {
+        generation,
+        first_needed_generation: first_generation,
+        keeps_predecessor: version > 2,
     })
 }
 
@@ -213,12 +265,11 @@ mod tests {
     #[test]
     fn refuse_a_log_that_lacks_a_segment_of_a_retained_generation() {
         let directory = tempfile::tempdir().unwrap();
-        let (log_directory, moved_path) =
-            (directory.path().join(LOG_DIRECTORY), directory.path().join("moved"));
+        let (log_directory, moved_path) = (directory.path().join(FIX_LOG), directory.path().join("moved"));
         // Each entry has a segment of its own.
         let options = LogOptions { segment_bytes: 40, ..LogOptions::default() };
         let mut log = Log::open_with(&log_directory, options, |_| Ok::<_, LogError>(())).unwrap();
-        let mut writer = LogWriter::recover(NetworkId([1; 32]), 1, &[], |_, _, _| {}).unwrap();
+        let mut writer = LogWriter::recover(NetworkId([1; 32]), 1, 0, &[], |_, _, _| {}).unwrap();
         let (mut commands, mut segments) = (Vec::new(), Vec::new());
         for _ in 0..RETAINED_GENERATION_COUNT + 3 {
             writer.append_change(&"member".parse().unwrap(), LogRecord::SequencesReset);
@@ -230,6 +281,7 @@ mod tests {
                     LogCommand::Append { entry, retention_key, .. } => segments
                         .push((log.append(&entry, retention_key).unwrap().segment_index, retention_key)),
                     LogCommand::Prune { below_retention_key } => log.prune(below_retention_key).unwrap(),
+                    LogCommand::PutRows { .. } => unreachable!("the writer puts no rows"),
                 }
             }
             log.sync().unwrap();

@@ -1,7 +1,7 @@
 //! Decodes the fields that orders and quotes share, and refuses a value that the trade would not meet.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_market::{BondInstrument, CouponRate, Date, Instrument, InstrumentKind, MemberId, parse_amount};
+use vireo_market::{BondInstrument, CouponRate, Instrument, InstrumentKind, MemberId, parse_amount};
 
 use crate::{
     codec::{FieldError, Message, tag},
@@ -18,8 +18,6 @@ const BOND_SECURITY_TYPES: &[&str] = &[
 ];
 /// The values of Product (460) for agency, corporate, government, money market and municipal securities.
 const BOND_PRODUCTS: &[u64] = &[1, 3, 6, 9, 11];
-/// The value of SettlType (63) for cash settlement, T+0.
-pub(crate) const SAME_DAY_SETTLEMENT: &str = "1";
 /// The values of PartyRole (452) that name the other side: executing firm, contra firm and liquidity provider.
 const COUNTERPARTY_ROLES: [u64; 3] = [1, 17, 35];
 /// The values that name a trader, a system or the firm that entered the message.
@@ -134,25 +132,6 @@ fn check_membership<T: PartialEq + ToString>(
         }
         _ => Ok(()),
     }
-}
-
-/// Fails unless `fields` allow a trade of `trade_date` to settle on `date`.
-pub(crate) fn check_settlement(
-    fields: &Message,
-    tags: &LineTags,
-    date: Date,
-    trade_date: Date,
-) -> Result<(), TermsError> {
-    check_value(fields, tags.settlement_date, &[&format_date(date).to_string()])?;
-    // Regular settlement is on the market's business date, and "future" is on the date that the message names.
-    let types = [
-        ("0", true),
-        (SAME_DAY_SETTLEMENT, date == trade_date),
-        ("6", fields.find_text(tags.settlement_date)?.is_some()),
-    ];
-    let allowed_types =
-        Vec::from_iter(types.into_iter().filter_map(|(code, is_allowed)| is_allowed.then_some(code)));
-    check_value(fields, tags.settlement_type, &allowed_types)
 }
 
 pub(crate) fn decode_quantity(

@@ -14,11 +14,12 @@ use vireo_prover::{AccountKeys, Funding};
 use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 
 use crate::{
-    api::{ApiError, Controls, ErrorCode, MembersFile, Setting},
+    api::{Controls, MembersFile, Setting},
     context::Caller,
     distributions::Entitlements,
     held_orders::HeldOrders,
     trades::PendingTrades,
+    users::{StoredUser, UserKey, Users},
 };
 
 pub(crate) type AccountIndex = usize;
@@ -37,12 +38,15 @@ pub(crate) enum Holder {
     Order(Nullifier),
     Quote(ReservationId),
     Payment(Nullifier),
+    /// An account has one netting submission in progress at a time.
+    Netting,
 }
 
 pub(crate) struct Account {
     /// `None` for the bond account.
     pub member: Option<MemberId>,
     pub keys: Arc<AccountKeys>,
+    /// The keys that get its events.
     pub api_keys: Vec<PublicKey>,
     /// A change to it goes through [`Accounts::update_funds`].
     funds: Funds<Holder>,
@@ -56,13 +60,13 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    fn new(member: Option<MemberId>, seed: &Secret, api_keys: Vec<PublicKey>) -> Self {
+    fn new(member: Option<MemberId>, seed: &Secret) -> Self {
         let keys = Arc::new(AccountKeys::from_seed(seed));
         let funds = Funds::new(Wallet::new(keys.get_account()));
         Self {
             member,
             keys,
-            api_keys,
+            api_keys: Vec::new(),
             funds,
             pending_trades: Arc::default(),
             controls: Controls::default(),
@@ -104,7 +108,7 @@ pub(crate) struct Accounts {
     accounts: Vec<Account>,
     indexes_by_key: HashMap<PublicKey, AccountIndex>,
     indexes_by_member: HashMap<MemberId, AccountIndex>,
-    api_keys: HashSet<PublicKey>,
+    pub users: Users,
     /// The accounts whose allocators may have work.
     due_allocators: BTreeSet<AccountIndex>,
     /// The stored controls of accounts that the members file or the market does not list yet.
@@ -113,12 +117,12 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     pub fn new(node_secret: &Secret, market: &Market, file: MembersFile) -> anyhow::Result<Self> {
-        let bond_account = Account::new(None, node_secret, file.operator_keys.clone());
+        let bond_account = Account::new(None, node_secret);
         let mut accounts = Self {
             indexes_by_key: [(bond_account.keys.get_account(), BOND_ACCOUNT)].into(),
+            users: Users::new(bond_account.keys.get_account(), &file.operator_keys),
             accounts: vec![bond_account],
             indexes_by_member: HashMap::new(),
-            api_keys: file.operator_keys.iter().copied().collect(),
             due_allocators: BTreeSet::new(),
             unhosted_controls: BTreeMap::new(),
         };
@@ -136,7 +140,7 @@ impl Accounts {
         let excess_ids: HashSet<_> =
             own_members.skip(MAX_MEMBERS_PER_GATEWAY).map(|member| &member.id).collect();
         for hosted in file.members {
-            let id = hosted.id;
+            let id = hosted.id.clone();
             ensure!(ids.insert(id.clone()), "member {id} is hosted twice");
             if excess_ids.contains(&id) {
                 tracing::error!(
@@ -145,7 +149,7 @@ impl Accounts {
                 continue;
             }
             let Some(listed) = market.get_member(&id).filter(|_| !self.is_hosted(&id)) else { continue };
-            let account = Account::new(Some(id.clone()), &hosted.seed, hosted.api_keys);
+            let account = Account::new(Some(id.clone()), &hosted.seed);
             // Another firm's member has the id, so this entry is not admitted.
             if listed.gateway != gateway && listed.address != account.keys.address {
                 continue;
@@ -156,14 +160,15 @@ impl Accounts {
             );
             ensure!(listed.gateway == gateway, "the market lists member {id} at gateway {}", listed.gateway);
             ensure!(listed.address.account != gateway, "member {id} has the gateway's node key");
-            new_accounts.push((id, account));
+            new_accounts.push((hosted, listed.role, account));
         }
         let indexes = self.accounts.len()..self.accounts.len() + new_accounts.len();
-        for (index, (id, mut account)) in indexes.clone().zip(new_accounts) {
+        for (index, (hosted, role, mut account)) in indexes.clone().zip(new_accounts) {
             account.controls = self.unhosted_controls.remove(&account.keys.get_account()).unwrap_or_default();
-            self.indexes_by_member.insert(id, index);
             self.indexes_by_key.insert(account.keys.get_account(), index);
-            self.api_keys.extend(&account.api_keys);
+            self.users.add_member(account.keys.get_account(), role, &hosted);
+            self.users.update_grants(index, &mut account.api_keys);
+            self.indexes_by_member.insert(hosted.id, index);
             self.accounts.push(account);
         }
         Ok(indexes)
@@ -198,24 +203,24 @@ impl Accounts {
         self.indexes_by_key.get(key).copied()
     }
 
-    /// Returns the account of `member` if `caller` may act for it. The error does not tell whether it is hosted.
-    pub fn authorize_member(&self, caller: &PublicKey, member: &MemberId) -> Result<AccountIndex, ApiError> {
-        (self.indexes_by_member.get(member).copied())
-            .filter(|index| self.accounts[*index].api_keys.contains(caller))
-            .ok_or_else(|| {
-                ApiError::new(ErrorCode::Unauthorized, format!("key {caller} may not act for {member}"))
-            })
+    pub fn find_member(&self, member: &MemberId) -> Option<AccountIndex> {
+        self.indexes_by_member.get(member).copied()
     }
 
-    pub fn authorize_operator(&self, caller: &PublicKey) -> Result<(), ApiError> {
-        (self.accounts[BOND_ACCOUNT].api_keys.contains(caller).then_some(())).ok_or_else(|| {
-            ApiError::new(ErrorCode::Unauthorized, format!("key {caller} is not an operator key"))
+    /// Replaces the entry of a user, and returns the keys that no longer get the events of its account.
+    pub fn set_user(&mut self, key: UserKey, user: Option<StoredUser>) -> Vec<PublicKey> {
+        let index = self.find_account(&key.0);
+        self.users.set_user(key, user);
+        index.map_or_else(Vec::new, |index| {
+            self.users.update_grants(index, &mut self.accounts[index].api_keys)
         })
     }
 
-    pub fn authorize_reader(&self, caller: &PublicKey) -> Result<(), ApiError> {
-        (self.api_keys.contains(caller).then_some(()))
-            .ok_or_else(|| ApiError::new(ErrorCode::Unauthorized, format!("key {caller} is not an API key")))
+    /// A created user's `key` gets events from its first call on.
+    pub fn subscribe_idle_reader(&mut self, key: &PublicKey) {
+        if let Some(index) = self.users.take_idle_reader(key) {
+            self.accounts[index].api_keys.push(*key);
+        }
     }
 
     /// Returns the funds of an account for a change, which the next [`Accounts::poll_allocator`] follows up.

@@ -9,14 +9,10 @@ use std::{
     collections::VecDeque,
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
-    },
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    sync::Arc,
 };
 
+use anyhow::anyhow;
 use foldhash::HashMap;
 use vireo_crypto::{Digest, Secret};
 use vireo_market::messages::{MatchNotice, QuotedPrices, SealedNotice};
@@ -24,7 +20,8 @@ use vireo_protocol::{
     DecisionCertificate, Memo, ProvedDecision, TradeEffects, VenueId, limits::DECISION_QUORUM, wire::encode,
 };
 use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice, seal_quotes};
-use vireo_runtime::{Log, LogError, LogOptions, LogPosition, LogReader, find_tail_position};
+use vireo_replication::{LogSpec, LogWriter, Retention, Session, StorageError};
+use vireo_runtime::{LogCommand, LogEntry, LogError, LogPosition, LogReader, find_tail_position};
 
 use crate::venues::DecisionNode;
 
@@ -36,55 +33,41 @@ const DEFAULT_SEGMENT_BYTES: u64 = 256 << 20;
 const SEGMENT_COUNT: u64 = 64;
 const SEGMENT_BYTES: RangeInclusive<u64> = 4 << 10..=1 << 30;
 const ARCHIVE_VERSION: u32 = 2;
+/// A lookup starts this long before its trade. A notice usually precedes the trade by under a second.
+const MAX_NOTICE_LEAD_MS: u64 = 30_000;
 /// A notice is accepted until this many later attempts have been signed.
 const MAX_EXPECTED_ATTEMPTS: usize = 1 << 16;
-/// The core blocks while this many entries wait for the disk.
-const MAX_QUEUED_ENTRIES: usize = 4_096;
-/// Each entry reaches the operating system at once, and the disk within this time.
-const SYNC_DELAY: Duration = Duration::from_secs(1);
 
-/// The ledger time at which an entry was recorded, which is its retention key, and its encoding.
-type Entry = (u64, Vec<u8>);
+pub(crate) fn create_archive_spec(byte_budget: Option<u64>) -> LogSpec {
+    let segment_bytes = byte_budget.map_or(DEFAULT_SEGMENT_BYTES, |budget| {
+        (budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
+    });
+    let retention = Retention::Newest { max_bytes: byte_budget.unwrap_or(u64::MAX) };
+    LogSpec { name: AUCTION_DIRECTORY, segment_bytes: segment_bytes as u32, retention }
+}
 
 /// The default records nothing.
 #[derive(Default)]
 pub(crate) struct AuctionRecorder {
     pub directory: Option<PathBuf>,
-    entries: Option<SyncSender<Entry>>,
-    writer: Option<JoinHandle<()>>,
+    /// An entry is committed within a second.
+    writer: Option<LogWriter<()>>,
     /// By order digest: each venue of the attempt, with a bit for each member that has sent a notice.
     senders: HashMap<Digest, Vec<(VenueId, u8)>>,
     attempts: VecDeque<Digest>,
 }
 
-/// Waits for the queued entries, so that the archive can be opened again.
-impl Drop for AuctionRecorder {
-    fn drop(&mut self) {
-        self.entries = None;
-        _ = self.writer.take().map(JoinHandle::join);
-    }
-}
-
 impl AuctionRecorder {
-    /// Opens the archive, and starts the thread that appends to it.
-    pub fn start(data_directory: &Path, byte_budget: Option<u64>) -> anyhow::Result<Self> {
-        let directory = data_directory.join(AUCTION_DIRECTORY);
-        let archive = Archive::open(&directory, byte_budget)?;
-        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
-        // A panic ends the process, as does any other storage error.
-        let append_entries =
-            move || archive.append_entries(&receiver).expect("the auction archive has failed");
+    pub fn open(session: &Session, data_directory: &Path) -> Result<Self, StorageError> {
         Ok(Self {
-            directory: Some(directory),
-            entries: Some(sender),
-            writer: Some(thread::Builder::new().name("auctions".into()).spawn(append_entries)?),
-            senders: HashMap::default(),
-            attempts: VecDeque::new(),
+            directory: Some(data_directory.join(AUCTION_DIRECTORY)),
+            writer: Some(session.open_writer(AUCTION_DIRECTORY, tokio::sync::mpsc::unbounded_channel().0)?),
+            ..Self::default()
         })
     }
 
     pub fn expect_notices(&mut self, order_digest: Digest, venues: &[VenueId]) {
-        if self.entries.is_none() {
+        if self.writer.is_none() {
             return;
         }
         if self.attempts.len() == MAX_EXPECTED_ATTEMPTS {
@@ -132,46 +115,15 @@ impl AuctionRecorder {
     }
 
     fn queue_entry(&self, ledger_time_ms: u64, certificate: &DecisionCertificate, notices: &[&SealedNotice]) {
-        if let Some(entries) = self.entries.as_ref().filter(|_| !notices.is_empty()) {
-            entries
-                .send((ledger_time_ms, encode(&(ARCHIVE_VERSION, certificate, notices))))
-                .expect("the auction archive has failed");
+        if let Some(writer) = self.writer.as_ref().filter(|_| !notices.is_empty()) {
+            let entry = encode(&(ARCHIVE_VERSION, certificate, notices));
+            // It fails only once the session has ended.
+            _ = writer.send_commands([LogCommand::Append {
+                entry,
+                retention_key: ledger_time_ms,
+                on_synced: None,
+            }]);
         }
-    }
-}
-
-struct Archive {
-    log: Log,
-    byte_budget: u64,
-}
-
-impl Archive {
-    fn open(directory: &Path, byte_budget: Option<u64>) -> Result<Self, LogError> {
-        let segment_bytes = byte_budget.map_or(DEFAULT_SEGMENT_BYTES, |budget| {
-            (budget / SEGMENT_COUNT).clamp(*SEGMENT_BYTES.start(), *SEGMENT_BYTES.end())
-        });
-        let end = LogPosition { segment_index: u32::MAX, offset: 0 };
-        let options = LogOptions { segment_bytes: segment_bytes as u32, first_recovered_position: Some(end) };
-        let log = Log::open_with(directory, options, |_| Ok::<_, LogError>(()))?;
-        Ok(Self { log, byte_budget: byte_budget.unwrap_or(u64::MAX) })
-    }
-
-    fn append_entries(mut self, entries: &Receiver<Entry>) -> Result<(), LogError> {
-        while let Ok(first_entry) = entries.recv() {
-            let (mut next_entry, sync_at) =
-                (Ok::<_, RecvTimeoutError>(first_entry), Instant::now() + SYNC_DELAY);
-            while let Ok((ledger_time_ms, entry)) = next_entry {
-                self.log.append(&entry, ledger_time_ms)?;
-                self.log.flush()?;
-                let Some(timeout) = sync_at.checked_duration_since(Instant::now()) else { break };
-                next_entry = entries.recv_timeout(timeout);
-            }
-            self.log.sync()?;
-            for path in self.log.keep_newest_segments(self.byte_budget)? {
-                tracing::warn!(path = %path.display(), "deleted the oldest auctions, which exceed auction_byte_budget");
-            }
-        }
-        Ok(())
     }
 }
 
@@ -238,45 +190,106 @@ pub(crate) fn scan_recent_notices(
     })
 }
 
-/// Returns the unverified notices of `trades` from the archive of a running or stopped gateway, or from a copy.
-pub fn find_match_notices<'a>(
+/// Passes the unverified notices of `trades` to `accept_notice`, until it has accepted one of each. Each trade comes with the
+/// ledger time of its first event. `directory` holds the archive of a running or stopped gateway, or a copy.
+///
+/// It starts shortly before the earliest trade, and reads the whole archive only if a notice is missing there.
+pub fn visit_match_notices<'a>(
     directory: &Path,
-    trades: impl IntoIterator<Item = &'a TradeEffects>,
-) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
-    let keys = trades.into_iter().map(|trade| (trade.reference.trade_digest, NoticeKey::from_effects(trade)));
-    open_notices(directory, &keys.collect())
+    trades: impl IntoIterator<Item = (&'a TradeEffects, u64)>,
+    accept_notice: impl FnMut(DecisionCertificate, MatchNotice) -> bool,
+) -> anyhow::Result<()> {
+    let (keys, times_ms): (_, Vec<_>) = (trades.into_iter())
+        .map(|(trade, time_ms)| ((trade.reference.trade_digest, NoticeKey::from_effects(trade)), time_ms))
+        .unzip();
+    let min_time_ms = times_ms.into_iter().min().unwrap_or(0).saturating_sub(MAX_NOTICE_LEAD_MS);
+    open_notices(directory, keys, min_time_ms, accept_notice)
 }
 
 fn open_notices(
     directory: &Path,
-    keys_by_trade_digest: &HashMap<Digest, NoticeKey>,
-) -> anyhow::Result<Vec<(DecisionCertificate, MatchNotice)>> {
-    let mut found = Vec::new();
-    let find_key = |proved: &ProvedDecision| keys_by_trade_digest.get(&proved.decision.trade_digest);
-    LogReader::default().scan_directory(directory, |entry| {
-        let Some((certificate, notices)) = decode_entry(&entry.bytes, keys_by_trade_digest) else {
-            anyhow::bail!(
-                "{} has an entry that is not of version 1 or {ARCHIVE_VERSION}",
-                directory.display()
-            );
+    mut keys_by_trade_digest: HashMap<Digest, NoticeKey>,
+    min_time_ms: u64,
+    mut accept_notice: impl FnMut(DecisionCertificate, MatchNotice) -> bool,
+) -> anyhow::Result<()> {
+    let start = find_start_position(directory, min_time_ms)?.filter(|_| min_time_ms > 0);
+    let mut visit_entry = |entry: LogEntry| {
+        let Some((certificate, notices)) = decode_entry(&entry.bytes, &keys_by_trade_digest) else {
+            let path = directory.display();
+            return Err(ScanEnd::Failed(anyhow!(
+                "{path} has an entry that is not of version 1 or {ARCHIVE_VERSION}"
+            )));
         };
-        found.extend(
-            notices
-                .iter()
-                .filter_map(|notice| open_notice(notice, find_key(&notice.decision)?))
-                .map(|notice| ((*certificate).clone(), notice)),
-        );
-        Ok(())
-    })?;
-    Ok(found)
+        for notice in notices {
+            let digest = notice.decision.decision.trade_digest;
+            if let Some(notice) = keys_by_trade_digest.get(&digest).and_then(|key| open_notice(&notice, key))
+                && accept_notice((*certificate).clone(), notice)
+            {
+                keys_by_trade_digest.remove(&digest);
+            }
+        }
+        if keys_by_trade_digest.is_empty() { Err(ScanEnd::Found) } else { Ok(()) }
+    };
+    let mut result = LogReader::default().scan_from_key(directory, start, min_time_ms, &mut visit_entry);
+    if result.is_ok() && min_time_ms > 0 {
+        result = LogReader::default().scan_directory(directory, visit_entry);
+    }
+    if let Err(ScanEnd::Failed(error)) = result { Err(error) } else { Ok(()) }
+}
+
+enum ScanEnd {
+    Found,
+    Failed(anyhow::Error),
+}
+
+impl From<LogError> for ScanEnd {
+    fn from(error: LogError) -> Self {
+        Self::Failed(error.into())
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use vireo_protocol::Mode;
     use vireo_prover::testing::TestNetwork;
+    use vireo_replication::Storage;
+    use vireo_runtime::{Log, LogOptions};
 
     use super::*;
+
+    /// Passes `use_recorder` the recorder of a gateway in `data_directory`, and returns once its writes are stored.
+    fn run_session(
+        data_directory: &Path,
+        byte_budget: Option<u64>,
+        use_recorder: impl FnOnce(AuctionRecorder),
+    ) {
+        let storage = Storage::start(crate::create_storage_config(data_directory, byte_budget)).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let session = runtime.block_on(storage.wait_for_session()).unwrap();
+        use_recorder(AuctionRecorder::open(&session, data_directory).unwrap());
+        storage.stop().unwrap();
+    }
+
+    fn append_entry(recorder: &AuctionRecorder, entry: Vec<u8>) {
+        let command = LogCommand::Append { entry, retention_key: 0, on_synced: None };
+        recorder.writer.as_ref().unwrap().send_commands([command]).unwrap();
+    }
+
+    /// Returns a data directory whose archive has 100 small segments.
+    fn create_small_segments() -> tempfile::TempDir {
+        let (directory, options) =
+            (tempfile::tempdir().unwrap(), LogOptions { segment_bytes: 32, ..LogOptions::default() });
+        let mut log =
+            Log::open_with(directory.path().join(AUCTION_DIRECTORY), options, |_| Ok::<_, LogError>(()))
+                .unwrap();
+        (0..100).for_each(|_| _ = log.append(&[0; 100], 0).unwrap());
+        log.sync().unwrap();
+        directory
+    }
+
+    fn read_archive(data_directory: &Path) -> Vec<Vec<u8>> {
+        Log::open(data_directory.join(AUCTION_DIRECTORY)).unwrap().1.collect()
+    }
 
     #[test]
     fn keep_one_notice_from_each_node_that_the_attempt_names() {
@@ -297,23 +310,27 @@ mod tests {
                 &Secret::from_bytes([0; 32]),
             ),
         };
-        let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_ENTRIES);
-        let mut recorder = AuctionRecorder::default();
-        recorder.entries = Some(sender);
-        recorder.expect_notices(Digest([1; 32]), &[0]);
-        for (venue, index) in [(0, 6), (0, 6), (1, 2), (0, 3)] {
-            let notices = [1, 1, 2].map(create_notice);
-            recorder.record_notices(0, DecisionNode { venue, index }, &decision.certificate, &notices);
-        }
-        drop(recorder);
+        let data_directory = tempfile::tempdir().unwrap();
+        run_session(data_directory.path(), None, |mut recorder| {
+            recorder.expect_notices(Digest([1; 32]), &[0]);
+            for (venue, index) in [(0, 6), (0, 6), (1, 2), (0, 3)] {
+                let notices = [1, 1, 2].map(create_notice);
+                recorder.record_notices(0, DecisionNode { venue, index }, &decision.certificate, &notices);
+            }
+        });
 
-        let directory = tempfile::tempdir().unwrap();
-        Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
-        let found = open_notices(
-            directory.path(),
-            &HashMap::from_iter([(decision.proved.decision.trade_digest, key.clone())]),
-        )
-        .unwrap();
+        let directory = data_directory.path().join(AUCTION_DIRECTORY);
+        let list_notices = |digest, min_time_ms, max_count| {
+            let mut found = Vec::new();
+            let accept_notice = |certificate, notice| {
+                found.push((certificate, notice));
+                found.len() == max_count
+            };
+            open_notices(&directory, HashMap::from_iter([(digest, key.clone())]), min_time_ms, accept_notice)
+                .unwrap();
+            found
+        };
+        let digest = decision.proved.decision.trade_digest;
         let expected = MatchNotice {
             order_digest: Digest([1; 32]),
             decision: decision.proved,
@@ -321,11 +338,11 @@ mod tests {
             currency_values: Vec::new(),
             padding_salt: Secret::from_bytes([0; 32]),
         };
-        assert_eq!(found, vec![((*decision.certificate).clone(), expected); 2]);
-        assert_eq!(
-            open_notices(directory.path(), &HashMap::from_iter([(Digest::default(), key)])).unwrap(),
-            []
-        );
+        let expected = ((*decision.certificate).clone(), expected);
+        assert_eq!(list_notices(digest, 0, usize::MAX), [expected.clone(), expected.clone()]);
+        // The notice is far older than its trade.
+        assert_eq!(list_notices(digest, 1_000_000, 1), [expected]);
+        assert_eq!(list_notices(Digest::default(), 0, usize::MAX), []);
     }
 
     #[test]
@@ -365,60 +382,57 @@ mod tests {
     }
 
     #[test]
-    fn delete_no_segment_without_a_budget() {
-        let (directory, segment_count) = (tempfile::tempdir().unwrap(), SEGMENT_COUNT as usize + 2);
-        let options = LogOptions { segment_bytes: 32, ..LogOptions::default() };
-        let mut log = Log::open_with(directory.path(), options, |_| Ok::<_, LogError>(())).unwrap();
-        (0..segment_count).for_each(|_| _ = log.append(&[0], 0).unwrap());
+    fn skip_most_earlier_entries_of_a_segment_and_no_later_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut log = Log::open(directory.path()).unwrap().0;
+        (0..4_000).for_each(|key| _ = log.append(&vec![key as u8; key % 2_000], key as u64).unwrap());
         log.sync().unwrap();
-        let (sender, receiver) = mpsc::channel();
-        sender.send((0, vec![1])).unwrap();
-        drop((log, sender));
 
-        Archive::open(directory.path(), None).unwrap().append_entries(&receiver).unwrap();
+        for min_key in [1, 1_500, 3_999, 9_999] {
+            let mut keys = Vec::new();
+            let visit_entry = |entry: LogEntry| {
+                keys.push(entry.retention_key);
+                Ok::<_, LogError>(())
+            };
+            LogReader::default().scan_from_key(directory.path(), None, min_key, visit_entry).unwrap();
 
-        assert_eq!(Log::open(directory.path()).unwrap().1.len(), segment_count + 1);
-    }
-
-    /// Returns an archive of 100 small segments, opened with `byte_budget`.
-    fn open_small_segments(directory: &Path, byte_budget: u64) -> (Archive, Receiver<Entry>) {
-        let options = LogOptions { segment_bytes: 32, ..LogOptions::default() };
-        let mut log = Log::open_with(directory, options, |_| Ok::<_, LogError>(())).unwrap();
-        (0..100).for_each(|_| _ = log.append(&[0; 100], 0).unwrap());
-        log.sync().unwrap();
-        let (sender, receiver) = mpsc::channel();
-        sender.send((0, vec![1])).unwrap();
-        (Archive::open(directory, Some(byte_budget)).unwrap(), receiver)
+            assert!(keys[0] < min_key && keys[0] + 400 > min_key.min(4_000), "{} for {min_key}", keys[0]);
+            assert!(keys.iter().copied().eq(keys[0]..4_000));
+        }
     }
 
     #[test]
-    fn delete_no_segment_below_a_raised_budget() {
-        let directory = tempfile::tempdir().unwrap();
-        let (archive, entries) = open_small_segments(directory.path(), 1 << 30);
-        archive.append_entries(&entries).unwrap();
-        assert_eq!(Log::open(directory.path()).unwrap().1.len(), 101);
+    fn delete_no_segment_without_a_budget_or_below_a_raised_one() {
+        for byte_budget in [None, Some(1 << 30)] {
+            let directory = create_small_segments();
+            run_session(directory.path(), byte_budget, |recorder| append_entry(&recorder, vec![1]));
+            assert_eq!(read_archive(directory.path()).len(), 101);
+        }
     }
 
     #[test]
     fn continue_after_a_full_segment_is_moved_away() {
-        let directory = tempfile::tempdir().unwrap();
-        let (archive, entries) = open_small_segments(directory.path(), 8 << 10);
-        std::fs::remove_file(directory.path().join("0000000000.segment")).unwrap();
-        archive.append_entries(&entries).unwrap();
-        assert_eq!(Log::open(directory.path()).unwrap().1.next_back(), Some(vec![1]));
+        let directory = create_small_segments();
+        run_session(directory.path(), Some(8 << 10), |recorder| {
+            std::fs::remove_file(directory.path().join(AUCTION_DIRECTORY).join("0000000000.segment"))
+                .unwrap();
+            append_entry(&recorder, vec![1]);
+        });
+        assert_eq!(read_archive(directory.path()).pop(), Some(vec![1]));
     }
 
     #[test]
     fn keep_the_newest_entries_within_the_budget_across_restarts() {
         let (directory, byte_budget) = (tempfile::tempdir().unwrap(), 4 * SEGMENT_BYTES.start());
         for bytes in [0..10, 10..12] {
-            let (sender, receiver) = mpsc::channel();
-            bytes.for_each(|byte| sender.send((0, vec![byte; *SEGMENT_BYTES.start() as usize])).unwrap());
-            drop(sender);
-            Archive::open(directory.path(), Some(byte_budget)).unwrap().append_entries(&receiver).unwrap();
+            run_session(directory.path(), Some(byte_budget), |recorder| {
+                bytes.for_each(|byte| append_entry(&recorder, vec![byte; *SEGMENT_BYTES.start() as usize]));
+            });
         }
 
-        let first_bytes: Vec<_> = Log::open(directory.path()).unwrap().1.map(|entry| entry[0]).collect();
-        assert_eq!(first_bytes, [8, 9, 10, 11]);
+        assert_eq!(
+            Vec::from_iter(read_archive(directory.path()).iter().map(|entry| entry[0])),
+            [8, 9, 10, 11]
+        );
     }
 }

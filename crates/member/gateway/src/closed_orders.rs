@@ -31,11 +31,11 @@ pub(crate) fn list_order_ids(
     check_count("nullifiers", nullifiers.len(), 0, MAX_NULLIFIERS_PER_CALL).map_err(create_argument_error)?;
     let find_order_id = |nullifier: &Nullifier| {
         let order_id = match context.accounts[account].pending_trades.get(nullifier) {
-            Some(trade) => &trade.order.as_ref()?.order_id,
-            None => context.finished.find_order_id(nullifier)?,
+            Some(trade) => trade.order.as_ref()?.order_id.clone(),
+            None => context.history.find_order_id(nullifier)?,
         };
         // The index serves all hosted members, and only the order's own client derives its nullifier from the id.
-        (compute_nullifier(context, account, order_id) == *nullifier).then(|| order_id.to_owned())
+        (compute_nullifier(context, account, &order_id) == *nullifier).then_some(order_id)
     };
     Ok(Some(Reply::OrderIds(nullifiers.iter().filter_map(find_order_id).collect())))
 }
@@ -57,8 +57,8 @@ pub(crate) fn compare_with_trade(
     let (order_id, fingerprint) = (order.order_id.clone(), compute_fingerprint(order));
     if let Some(trade) = context.accounts[account].update_pending_trades().get_mut(&nullifier) {
         trade.order = Some(OrderIdentity { order_id, fingerprint });
-    } else if let Some(finished) = context.finished.get(&nullifier) {
-        context.finished.insert_trade(
+    } else if let Some(finished) = context.history.get_finished(&nullifier) {
+        context.history.insert_finished(
             &nullifier,
             Finished { fingerprint: original, ..finished },
             Some(order_id.into()),
@@ -80,7 +80,7 @@ pub(crate) fn get_closed_order(
         let status = OrderStatus::new(order_id, nullifier, OrderState::Traded(trade.status.clone()));
         return report_status(context, caller, status, true);
     }
-    match context.finished.get(&nullifier).map(|finished| finished.outcome) {
+    match context.history.get_finished(&nullifier).map(|finished| finished.outcome) {
         Some(Outcome::Failed(failure)) => {
             let status =
                 OrderStatus::new(order_id, nullifier, OrderState::Failed { failure, is_final: true });

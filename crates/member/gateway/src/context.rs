@@ -14,14 +14,14 @@ use crate::{
     api::{ApiError, EncodedEvent, ErrorCode, EventKind, FailedOrder, LedgerPosition, MAX_ID_BYTES, Reply},
     auctions::AuctionRecorder,
     clock::WallClock,
+    copies::Copies,
+    credit::Credit,
     event_buffer::EventBuffer,
     failures::FailureLog,
-    finished::FinishedIndex,
+    history::History,
     ledger_clients::LedgerClients,
     log::{CheckpointProgress, LogWriter},
-    payments::PaymentIndex,
     quote_records::{DealerCompletion, QuoteKey},
-    replicas::Replicas,
     replies::Replies,
     venue_lists::{VenueLists, VenuesFile},
     venues::Venues,
@@ -53,16 +53,21 @@ pub(crate) struct SignedAttempt {
 pub(crate) enum SyncAction {
     Reply(Caller, Reply),
     ReportFailure(AccountIndex, FailedOrder),
+    ReportProvisionalFailure(Nullifier),
+    /// The audit log has the payment.
+    StartPayment(Nullifier),
     ConfirmOrder(Nullifier),
     ConfirmAttempt(AttemptId),
     /// The latest response or funding of each of these requests.
     ConfirmQuotes(Vec<QuoteKey>),
-    SendControls,
+    SendCopies(Vec<crate::copies::WriteId>),
 }
 
 pub(crate) enum Completed {
     Synced(Vec<SyncAction>),
     Checkpoint(CheckpointProgress),
+    /// The table has the batch of the [`History`].
+    BatchStored,
     Signed(Vec<SignedAttempt>),
     Dealer(DealerCompletion),
     /// The attempt of operation `nullifier` that expires at `expiry_ms` is proved.
@@ -75,6 +80,11 @@ pub(crate) enum Completed {
         caller: Caller,
         account: AccountIndex,
         result: Result<VenuesFile, FileError>,
+    },
+    NettingProved {
+        account: AccountIndex,
+        tag: Digest,
+        result: Result<vireo_protocol::Netting, vireo_crypto::ProofError>,
     },
     RevocationProved(Nullifier, Result<Payment, PaymentError>),
     /// A certified decision backs these claims.
@@ -89,6 +99,11 @@ pub struct Completion(pub(crate) Completed);
 
 pub(crate) struct Context {
     pub now_ms: u64,
+    /// Whether the log has all that an earlier replica has read from the settlement nodes, and written since.
+    pub is_takeover: bool,
+    /// `None` until a process of this run has caught up.
+    pub run: Option<crate::log::RunProgress>,
+    pub cpu_pressure: vireo_runtime::CpuPressure,
     pub clock: WallClock,
     /// The driver's effects, for the duration of one call of the core.
     pub effects: Effects<Completion>,
@@ -101,13 +116,15 @@ pub(crate) struct Context {
     /// The accounts from this index on were added after `complete`, and may lack events.
     pub complete_account_count: usize,
     pub accounts: Accounts,
+    pub credit: Credit,
     pub venues: Venues,
     pub venue_lists: VenueLists,
     pub auctions: AuctionRecorder,
-    pub finished: FinishedIndex,
-    pub payments: PaymentIndex,
+    pub history: History,
+    /// In events of one account.
+    pub min_snapshot_interval: u64,
     pub failures: FailureLog,
-    pub replicas: Replicas,
+    pub copies: Copies,
     pub log: LogWriter,
     pub events: EventBuffer,
     pub metrics: crate::metrics::Metrics,
@@ -132,9 +149,25 @@ impl Context {
         bound.zip(self.ledger.get_header()).is_some_and(|(bound, header)| bound.is_exceeded(header))
     }
 
-    pub fn is_suspended(&self, account: AccountIndex) -> bool {
-        let member = self.market.get_member_by_account(&self.accounts[account].keys.get_account());
-        member.is_some_and(|member| member.is_suspended)
+    pub fn is_suspended_or_frozen(&self, account: AccountIndex) -> bool {
+        let key = self.accounts[account].keys.get_account();
+        self.is_frozen(&key)
+            || self.market.get_member_by_account(&key).is_some_and(|member| member.is_suspended)
+    }
+
+    pub fn is_frozen(&self, account: &PublicKey) -> bool {
+        self.configuration.get_accounts().is_frozen(account)
+    }
+
+    /// Fails if the ledger would refuse a transfer or a netting set between the two accounts.
+    pub fn check_unfrozen(&self, account: AccountIndex, counterparty: &PublicKey) -> Result<(), ApiError> {
+        if self.is_frozen(&self.accounts[account].keys.get_account()) {
+            Err(ApiError::new(ErrorCode::Refused, "the member is frozen"))
+        } else if self.is_frozen(counterparty) {
+            Err(ApiError::new(ErrorCode::Refused, "the counterparty is frozen"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns an independent generator for a job.
@@ -173,7 +206,7 @@ impl Context {
         if let Some(member) = &self.accounts[account].member {
             self.events.push_event(
                 self.now_ms,
-                &self.accounts,
+                |index| &self.accounts[index].api_keys,
                 account,
                 EncodedEvent::new(member, &kind, receipt.as_deref()),
             );

@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, VecDeque};
 use vireo_crypto::PublicKey;
 
 use crate::{
-    accounts::{AccountIndex, Accounts},
+    accounts::AccountIndex,
     api::{EncodedEvent, EventBatch, EventCursor, EventPoll, MAX_CACHED_HEADERS},
     context::{Caller, TARGET_MESSAGE_BYTES},
 };
 
 const MAX_RETAINED_EVENTS: usize = 1 << 17;
 const RETENTION_MS: u64 = 60_000;
+/// Above this size, an event that its readers have acknowledged is dropped at once.
+const MAX_READ_BYTES: usize = 4 << 20;
 /// A poll without events is answered after this time, which is below the client's resend interval.
 pub(crate) const MAX_POLL_WAIT_MS: u64 = 2_000;
 
@@ -47,8 +49,17 @@ struct Reader {
     acknowledged_ms: u64,
     /// Whether the next answer does not wait for an event.
     is_round_trip_due: bool,
-    /// Whether the key has disconnected or has skipped to the end, and has not polled since.
-    has_stopped: bool,
+    state: ReaderState,
+}
+
+/// Each poll sets it anew.
+#[derive(Default, PartialEq, Eq)]
+enum ReaderState {
+    #[default]
+    Polling,
+    Disconnected,
+    /// The latest poll had [`EventCursor::END`].
+    Skipped,
 }
 
 pub(crate) struct EventBuffer {
@@ -58,6 +69,8 @@ pub(crate) struct EventBuffer {
     events_by_key: BTreeMap<PublicKey, KeyEvents>,
     /// Each event with its time and its account.
     events: VecDeque<(u64, AccountIndex, EncodedEvent)>,
+    /// The size of `events`.
+    byte_count: usize,
     /// At most one for each API key.
     polls: BTreeMap<PublicKey, WaitingPoll>,
     readers: BTreeMap<PublicKey, Reader>,
@@ -74,6 +87,7 @@ impl EventBuffer {
             first_index: 0,
             events_by_key,
             events,
+            byte_count: 0,
             polls,
             readers: BTreeMap::new(),
             has_changed: false,
@@ -81,41 +95,52 @@ impl EventBuffer {
         }
     }
 
-    pub fn push_event(
+    pub fn push_event<'a>(
         &mut self,
         now_ms: u64,
-        accounts: &Accounts,
+        get_api_keys: impl Fn(AccountIndex) -> &'a [PublicKey],
         account: AccountIndex,
         event: EncodedEvent,
     ) {
         while let Some(&(time_ms, oldest_account, _)) = self.events.front()
-            && (self.events.len() >= MAX_RETAINED_EVENTS || time_ms + RETENTION_MS < now_ms)
+            && (self.events.len() >= MAX_RETAINED_EVENTS
+                || time_ms + RETENTION_MS < now_ms
+                || self.byte_count > MAX_READ_BYTES && self.is_oldest_read(get_api_keys(oldest_account)))
         {
-            for key in &accounts[oldest_account].api_keys {
+            for key in get_api_keys(oldest_account) {
                 let retained = self.events_by_key.entry(*key).or_default();
                 if retained.indexes.pop_front_if(|index| *index == self.first_index).is_some() {
                     retained.first_sequence += 1;
                 }
             }
-            self.events.pop_front();
+            self.byte_count -= self.events.pop_front().map_or(0, |(.., event)| event.count_bytes());
             self.first_index += 1;
         }
         let index = self.get_next_index();
-        for key in &accounts[account].api_keys {
+        for key in get_api_keys(account) {
             let indexes = &mut self.events_by_key.entry(*key).or_default().indexes;
             // A members file may list a key twice.
             if indexes.back() != Some(&index) {
                 indexes.push_back(index);
             }
         }
+        self.byte_count += event.count_bytes();
         self.events.push_back((now_ms, account, event));
+        self.has_changed = true;
+    }
+
+    /// Forgets the events of `key`, which may no longer read some of them. Its open poll is answered with a reset.
+    pub fn reset_reader(&mut self, key: &PublicKey) {
+        let first_sequence = self.get_end_cursor(key).sequence + 1;
+        self.events_by_key.insert(*key, KeyEvents { first_sequence, indexes: VecDeque::new() });
         self.has_changed = true;
     }
 
     pub fn add_poll(&mut self, now_ms: u64, caller: Caller, mut poll: EventPoll) {
         poll.cached_heights.truncate(MAX_CACHED_HEADERS);
         let reader = self.readers.entry(caller.key).or_default();
-        reader.has_stopped = poll.cursor == Some(EventCursor::END);
+        reader.state =
+            if poll.cursor == Some(EventCursor::END) { ReaderState::Skipped } else { ReaderState::Polling };
         reader.acknowledged_sequence =
             poll.cursor.filter(|cursor| cursor.epoch == self.epoch).map_or(0, |cursor| cursor.sequence);
         if let Some((_, answered_ms)) = reader.answered_poll.filter(|(call_id, _)| *call_id != caller.call_id)
@@ -162,12 +187,15 @@ impl EventBuffer {
     }
 
     pub fn handle_disconnect(&mut self, key: &PublicKey) {
-        self.readers.entry(*key).and_modify(|reader| reader.has_stopped = true);
+        if let Some(reader) = self.readers.get_mut(key).filter(|reader| reader.state == ReaderState::Polling)
+        {
+            reader.state = ReaderState::Disconnected;
+        }
     }
 
     /// Returns whether `key` had a poll open within `max_gap_ms`, and has not stopped reading since.
     pub fn is_reading(&self, now_ms: u64, key: &PublicKey, max_gap_ms: u64) -> bool {
-        self.readers.get(key).is_some_and(|reader| !reader.has_stopped)
+        self.readers.get(key).is_some_and(|reader| reader.state == ReaderState::Polling)
             && self.get_last_poll_ms(now_ms, key).is_some_and(|poll_ms| now_ms < poll_ms + max_gap_ms)
     }
 
@@ -204,6 +232,15 @@ impl EventBuffer {
         self.next_deadline_ms
     }
 
+    /// Returns whether some of `keys` hold a cursor, and each of those has acknowledged the oldest event.
+    fn is_oldest_read(&self, keys: &[PublicKey]) -> bool {
+        let has_cursor = |key: &&PublicKey| {
+            self.readers.get(key).is_some_and(|reader| reader.state != ReaderState::Skipped)
+        };
+        let mut keys = keys.iter().filter(has_cursor).peekable();
+        keys.peek().is_some() && keys.all(|key| self.is_acknowledged(key, self.first_index))
+    }
+
     fn get_key_events(&self, key: &PublicKey) -> &KeyEvents {
         self.events_by_key.get(key).unwrap_or(&NO_EVENTS)
     }
@@ -232,9 +269,13 @@ impl EventBuffer {
 
 #[cfg(test)]
 mod tests {
+    use vireo_protocol::{Nullifier, PaymentKind};
+
     use super::*;
+    use crate::api::EventKind;
 
     const KEY: PublicKey = PublicKey([1; 32]);
+    const OTHER_KEY: PublicKey = PublicKey([2; 32]);
 
     /// Returns the number of answers.
     fn poll_events(buffer: &mut EventBuffer, now_ms: u64, call_id: u64) -> usize {
@@ -242,6 +283,40 @@ mod tests {
         let poll = EventPoll { cursor, with_receipts: false, cached_heights: Vec::new() };
         buffer.add_poll(now_ms, Caller { key: KEY, call_id }, poll);
         buffer.serve_polls(now_ms).len()
+    }
+
+    /// Pushes events of more than [`MAX_READ_BYTES`] for `KEY` and `OTHER_KEY`, and calls `after_push` after each. Returns
+    /// whether all are retained.
+    fn is_every_event_retained(mut buffer: EventBuffer, after_push: impl Fn(&mut EventBuffer)) -> bool {
+        let kind =
+            EventKind::Payment { nullifier: Nullifier([0; 32]), kind: PaymentKind::Deposit, update: None };
+        let member = "C1".parse().unwrap();
+        let mut byte_count = 0;
+        while byte_count < MAX_READ_BYTES + 1_000 {
+            let event = EncodedEvent::new(&member, &kind, None);
+            byte_count += event.count_bytes();
+            buffer.push_event(0, |_| &[KEY, OTHER_KEY], 0, event);
+            after_push(&mut buffer);
+        }
+        assert!(buffer.byte_count >= MAX_READ_BYTES);
+        buffer.first_index == 0
+    }
+
+    #[test]
+    fn drop_an_event_early_only_once_each_key_with_a_cursor_has_read_it() {
+        let read_events = |buffer: &mut EventBuffer| _ = poll_events(buffer, 0, 1);
+        let create_buffer = |other_cursor| {
+            let mut buffer = EventBuffer::new(1);
+            let poll = EventPoll { cursor: other_cursor, with_receipts: false, cached_heights: Vec::new() };
+            buffer.add_poll(0, Caller { key: OTHER_KEY, call_id: 1 }, poll);
+            buffer.serve_polls(0);
+            buffer.handle_disconnect(&OTHER_KEY);
+            buffer
+        };
+        assert!(!is_every_event_retained(EventBuffer::new(1), read_events));
+        assert!(!is_every_event_retained(create_buffer(Some(EventCursor::END)), read_events));
+        assert!(is_every_event_retained(create_buffer(None), read_events));
+        assert!(is_every_event_retained(create_buffer(Some(EventCursor::END)), |_| {}));
     }
 
     #[test]

@@ -1,25 +1,22 @@
-//! A compact index of finished orders and payments, which makes their calls idempotent.
+//! The outcomes of finished orders, which make their calls idempotent.
 //!
-//! An entry points into its account's stream, from which the receipts are read again on demand. The ledger's
-//! nullifiers, not this index, are what limit an id to one trade or payment.
+//! A row points into its account's stream, from which the receipts are read again on demand. The ledger's
+//! nullifiers, not these rows, are what limit an id to one trade or payment.
 
-mod shared_queue;
-
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::hash;
-use vireo_protocol::{Nullifier, wire::encode};
+use vireo_protocol::Nullifier;
 
-pub(crate) use self::shared_queue::Key;
-use self::shared_queue::{IndexedQueue, SharedQueue};
-use crate::api::Failure;
+use crate::{
+    api::Failure,
+    copies::find_filter_position,
+    history::{History, RecentRows, Section},
+};
 
-/// Past this count the oldest entry keeps only its sequences or its failure, in [`OldTrades`].
-const MAX_FINISHED_ENTRIES: usize = 1 << 20;
-/// No stream reaches this sequence. From it on, the first number of an [`OldTrades`] entry encodes a [`Failure`], and
-/// the second is the fingerprint.
-const FIRST_FAILURE_CODE: u64 = u64::MAX - u8::MAX as u64;
+/// The start of a nullifier.
+pub(crate) type Key = [u8; 16];
 
 /// A short hash of a call's arguments, which tells a repeated call from a reused id.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,103 +63,55 @@ pub(crate) struct Finished {
     pub outcome: Outcome,
 }
 
-impl Finished {
-    fn pack_outcome(self) -> (u64, u64) {
-        match self.outcome {
-            Outcome::Recorded { first_sequence, final_sequence } => (first_sequence, final_sequence),
-            Outcome::Failed(failure) => (
-                FIRST_FAILURE_CODE + u64::from(encode(&failure)[0]),
-                self.fingerprint.map_or(0, |fingerprint| fingerprint.0.get()),
-            ),
-        }
-    }
-
-    fn unpack_outcome((first_sequence, final_sequence): (u64, u64)) -> Self {
-        let code = first_sequence.checked_sub(FIRST_FAILURE_CODE);
-        match code.and_then(|code| borsh::from_slice(&[code as u8]).ok()) {
-            Some(failure) => Self {
-                fingerprint: NonZeroU64::new(final_sequence).map(Fingerprint),
-                outcome: Outcome::Failed(failure),
-            },
-            None => Self { fingerprint: None, outcome: Outcome::Recorded { first_sequence, final_sequence } },
-        }
-    }
-}
-
 /// The text is the id of an order that traded, which the ledger holds only as a hash.
-type Entry = (Finished, Option<Box<str>>);
-
-/// Oldest first.
-pub(crate) type FinishedEntries = SharedQueue<Entry>;
-
-/// The outcome of each dropped entry, at 32 bytes of a checkpoint each. They are kept for as long as
-/// the ledger keeps the receipts, because it finds no event by its nullifier.
-pub(crate) type OldTrades = SharedQueue<(u64, u64)>;
+pub(crate) type FinishedRow = (Finished, Option<Box<str>>);
 
 pub(crate) fn create_key(nullifier: &Nullifier) -> Key {
     std::array::from_fn(|index| nullifier.0[index])
 }
 
-pub(crate) struct FinishedIndex {
-    entries: IndexedQueue<Entry>,
-    old_trades: IndexedQueue<(u64, u64)>,
-    pub max_entry_count: usize,
-}
-
-impl Default for FinishedIndex {
-    fn default() -> Self {
-        Self::from_entries(FinishedEntries::default(), OldTrades::default())
+/// A failure gets a second row, so that one shard of the filter of failures is one range of keys.
+pub(crate) fn insert_finished_row(rows: &mut RecentRows, key: Key, row: &FinishedRow) {
+    rows.insert_row(Section::Finished, &key, row);
+    if let Outcome::Failed(_) = row.0.outcome {
+        rows.insert_row(Section::FailureKeys, &(find_filter_position(key).to_be_bytes(), key), &key);
     }
 }
 
-impl FinishedIndex {
-    pub fn from_entries(entries: FinishedEntries, old_trades: OldTrades) -> Self {
-        let (entries, old_trades) = (IndexedQueue::new(entries), IndexedQueue::new(old_trades));
-        Self { entries, old_trades, max_entry_count: MAX_FINISHED_ENTRIES }
+impl History {
+    fn get_finished_row(&self, nullifier: &Nullifier) -> Option<FinishedRow> {
+        self.get_row(Section::Finished, &create_key(nullifier))
     }
 
-    pub fn share_entries(&self) -> (FinishedEntries, OldTrades) {
-        (self.entries.share_queue(), self.old_trades.share_queue())
+    pub fn get_finished(&self, nullifier: &Nullifier) -> Option<Finished> {
+        self.get_finished_row(nullifier).map(|(finished, _)| finished)
     }
 
-    pub fn get(&self, nullifier: &Nullifier) -> Option<Finished> {
-        let key = create_key(nullifier);
-        (self.entries.get(&key).map(|(finished, _)| *finished))
-            .or_else(|| self.old_trades.get(&key).copied().map(Finished::unpack_outcome))
+    pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<String> {
+        self.get_finished_row(nullifier)?.1.map(String::from)
     }
 
-    pub fn list_failure_keys(&self) -> impl Iterator<Item = Key> {
-        let entries = self.entries.iter().map(|&(key, (finished, _))| (key, finished));
-        let old_entries =
-            self.old_trades.iter().map(|&(key, packed)| (key, Finished::unpack_outcome(packed)));
-        (entries.chain(old_entries))
-            .filter_map(|(key, finished)| matches!(finished.outcome, Outcome::Failed(_)).then_some(key))
+    /// Returns the keys of the failed orders whose shards of the filter are at `positions`.
+    pub fn list_failure_keys(&self, positions: RangeInclusive<u16>) -> impl Iterator<Item = Key> {
+        let (first, last) = (positions.start().to_be_bytes(), positions.end().to_be_bytes());
+        self.scan_rows(Section::FailureKeys, (first, [0u8; 16])..=(last, [u8::MAX; 16]))
     }
 
-    pub fn find_order_id(&self, nullifier: &Nullifier) -> Option<&str> {
-        self.entries.get(&create_key(nullifier))?.1.as_deref()
-    }
-
-    /// Adds an entry, or replaces the outcome of an existing one.
-    pub fn insert(&mut self, nullifier: &Nullifier, finished: Finished) {
-        self.insert_trade(nullifier, finished, None);
-    }
-
-    /// Like [`Self::insert`], and keeps `order_id`.
-    pub fn insert_trade(&mut self, nullifier: &Nullifier, finished: Finished, order_id: Option<Box<str>>) {
-        let key = create_key(nullifier);
-        if let Some((entry, known_order_id)) = self.entries.get_mut(&key) {
-            // A trade that follows a failure comes from another disk, so its terms may be others.
-            let known_fingerprint = entry.fingerprint.filter(|_| entry.outcome.get_sequences().is_some());
-            *entry = Finished { fingerprint: finished.fingerprint.or(known_fingerprint), ..finished };
-            *known_order_id = order_id.or(known_order_id.take());
-            return;
-        }
-        while self.entries.count_entries() >= self.max_entry_count
-            && let Some((oldest_key, (oldest, _))) = self.entries.pop_front()
+    /// Adds an outcome, or replaces an existing one. It keeps a known id unless `order_id` is given.
+    pub fn insert_finished(
+        &mut self,
+        nullifier: &Nullifier,
+        mut finished: Finished,
+        mut order_id: Option<Box<str>>,
+    ) {
+        if (finished.fingerprint.is_none() || order_id.is_none())
+            && let Some((known, known_order_id)) = self.get_finished_row(nullifier)
         {
-            self.old_trades.push_back(oldest_key, oldest.pack_outcome());
+            // A trade that follows a failure comes from another disk, so its terms may be others.
+            let known_fingerprint = known.fingerprint.filter(|_| known.outcome.get_sequences().is_some());
+            (finished.fingerprint, order_id) =
+                (finished.fingerprint.or(known_fingerprint), order_id.or(known_order_id));
         }
-        self.entries.push_back(key, (finished, order_id));
+        insert_finished_row(&mut self.recent, create_key(nullifier), &(finished, order_id));
     }
 }

@@ -9,7 +9,7 @@ use vireo_protocol::{Event, Mode, Nullifier, Receipt, compute_margin};
 use vireo_prover::ViewingKey;
 
 use crate::{
-    api::{ApiError, ErrorCode, NewOrder, NewOrderV1, TradeStatus},
+    api::{ApiError, ErrorCode, NewOrder, NewOrderV1, OrderMode, TradeStatus},
     finished::Fingerprint,
 };
 
@@ -78,7 +78,9 @@ pub(crate) fn seal_fingerprint(
 
 /// Returns the fingerprint in the first event of a client's trade. A trade that predates log version 4 has none.
 pub(crate) fn open_fingerprint(key: &ViewingKey, receipt: &Receipt) -> Option<Fingerprint> {
-    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = receipt.get_event() else {
+    let (Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. }) =
+        receipt.get_event()
+    else {
         return None;
     };
     let (nullifier, salt) = (&effects.reference.nullifier, effects.client.memo.0.first_chunk::<16>()?);
@@ -92,7 +94,8 @@ pub(crate) fn open_fingerprint(key: &ViewingKey, receipt: &Receipt) -> Option<Fi
 pub(crate) fn is_honoured(market: &Market, order: &NewOrder, trade: &TradeStatus) -> bool {
     let is_dealer_named = trade.counterparty.as_ref().is_some_and(|dealer| order.dealers.contains(dealer));
     (is_dealer_named || order.dealers.is_empty())
-        && (trade.mode == Mode::Proven || order.mode == Mode::Optimistic)
+        && (trade.mode == Mode::Proven || order.mode == OrderMode::Optimistic)
+        && trade.is_netted() == order.mode.is_netted()
         && trade.lines.len() == order.lines.len()
         && order.lines.iter().zip(&trade.lines).all(|(line, traded)| {
             market
@@ -148,7 +151,7 @@ mod tests {
             reference: String::new(),
             lines: Vec::new(),
             dealers: dealers.chars().map(|name| format!("dealer-{name}").parse().unwrap()).collect(),
-            mode: Mode::Proven,
+            mode: OrderMode::Proven,
             path_count: 1,
             settlement_date: None,
             lifetime_ms: None,

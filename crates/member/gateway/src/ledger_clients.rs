@@ -21,6 +21,9 @@ const BOND_OPTIONS: ClientOptions = ClientOptions {
     backup_poll_delay_ms: None,
 };
 
+/// A restore from the seeds exceeds it, and the events that a busy dealer misses in a restart do not.
+const MIN_RANGE_READ_BACKLOG: u64 = 32_768;
+
 pub(crate) struct LedgerClients {
     members: LedgerClient,
     /// The transport key of `members`.
@@ -42,8 +45,10 @@ pub(crate) struct LedgerClients {
 impl LedgerClients {
     /// Both clients use the node key, `bond_account`, until [`Self::use_anonymous_key`].
     pub fn new(configuration: Arc<Configuration>, bond_account: PublicKey, seed: &Secret) -> Self {
+        let mut members = LedgerClient::new(configuration.clone(), seed, ClientOptions::for_gateway());
+        members.enable_range_reads(MIN_RANGE_READ_BACKLOG);
         Self {
-            members: LedgerClient::new(configuration.clone(), seed, ClientOptions::for_gateway()),
+            members,
             members_key: bond_account,
             bond: LedgerClient::new(
                 configuration,
@@ -88,6 +93,10 @@ impl LedgerClients {
 
     pub fn require_header(&mut self, header: vireo_protocol::HeaderId) {
         self.members.require_header(header);
+    }
+
+    pub fn restore_header(&mut self, header: Header) {
+        self.members.restore_header(header);
     }
 
     pub fn subscribe_to_changes(&mut self) {

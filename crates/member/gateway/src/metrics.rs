@@ -13,6 +13,7 @@ pub(crate) struct Metrics {
     pub trade_input_count: u64,
     pub split_count: u64,
     pub split_output_count: u64,
+    pub note_latency: Histogram,
     auction_latency: Histogram,
     ledger_latency: Histogram,
 }
@@ -27,6 +28,7 @@ impl Default for Metrics {
             trade_input_count: 0,
             split_count: 0,
             split_output_count: 0,
+            note_latency: Histogram::new(),
             auction_latency: Histogram::new(),
             ledger_latency: Histogram::new(),
         }
@@ -89,9 +91,10 @@ impl Metrics {
         );
         report.add_histograms(
             "vireo_gateway_order_seconds",
-            "The time from an attempt to its match (auction), and from there to its first receipt (ledger)",
+            "The wait for notes (notes), the time from an attempt to its match (auction), and from there to its \
+             first receipt (ledger)",
             "stage",
-            [("auction", &self.auction_latency), ("ledger", &self.ledger_latency)],
+            [("notes", &self.note_latency), ("auction", &self.auction_latency), ("ledger", &self.ledger_latency)],
         );
     }
 }

@@ -50,7 +50,7 @@ pub(crate) struct AnswerRecord {
 pub(crate) struct FundingRecord {
     pub order_digest: Digest,
     pub dealer: PublicKey,
-    /// Empty for a shortfall.
+    /// Empty for a shortfall, and for a netted quote.
     pub inputs: Vec<GroupId>,
     pub funding: QuoteFunding,
 }

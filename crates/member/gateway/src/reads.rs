@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use vireo_crypto::PublicKey;
 use vireo_ledger_client::{ReadError, VerifiedRead};
 use vireo_protocol::{
-    BondBalance, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
+    BondBalance, Header, Receipt, StateKey, StateValue, Stream, VenueId, VenueStatus,
     rpc::{Cursor, PublicQuery, Query},
 };
 use vireo_wallet::{Balance, EscrowTotals, open_events};
@@ -286,7 +286,10 @@ impl Reads {
             }
             Ok(VerifiedRead::Records(records)) => self.handle_records(context, caller, purpose, records),
             Ok(VerifiedRead::Public(page)) => (page.blocks.first())
-                .map(|block| Some(Reply::BlockTime { wall_time_ms: block.certificate.header.wall_time_ms }))
+                .map(|block| block.certificate.header)
+                .map(|Header { wall_time_ms, ledger_time_ms, .. }| {
+                    Some(Reply::BlockTime { wall_time_ms, ledger_time_ms })
+                })
                 .ok_or_else(|| ApiError::new(ErrorCode::NotFound, "no certified block has this height")),
             Ok(VerifiedRead::Blocks(_) | VerifiedRead::Locate { .. }) => Ok(None),
             Err(error) => Err(ApiError::new(ErrorCode::Unavailable, error.to_string())),

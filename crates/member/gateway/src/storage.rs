@@ -5,42 +5,51 @@
 
 mod controls;
 mod version3;
+mod version5;
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context as _, ensure};
 use borsh::BorshDeserialize;
 use vireo_protocol::{NetworkId, wire::encode};
-use vireo_runtime::{EntryGeneration, Log, check_segments};
+use vireo_runtime::{EntryGeneration, Log, LogCommand, LogEntry, check_entries, check_segments};
 use vireo_wallet::{Funds, Wallet};
 
 pub use self::controls::read_stored_controls;
 use crate::{
-    context::Context,
+    context::{Completed, Completion, Context},
+    copies::FinalFailure,
     dealers::Dealers,
     distributions::Entitlements,
-    failures::create_failed_order,
-    finished::{FinishedIndex, Outcome},
+    failures::{FailureLog, create_failed_order},
+    finished::{Finished, Outcome},
+    history::RecentRows,
     log::{
-        Checkpoint, CheckpointFunds, CheckpointHistory, EntryHeader, EntryKind, LOG_VERSION, LogRecord,
-        StoredAccount,
+        Checkpoint, CheckpointFunds, CheckpointState, CreditRecord, EntryHeader, EntryKind, LOG_VERSION,
+        LogRecord, StoredAccount,
     },
     orders::Orders,
-    quote_records::{LegacyAnswerLog, QuoteRecord},
+    quote_records::LegacyAnswerLog,
     watcher::Watcher,
 };
 
 /// Within the data directory.
-const LOG_DIRECTORY: &str = "log";
-/// A checkpoint of this version ends before [`CheckpointHistory::quotes`].
-const VERSION_5: u32 = 5;
-/// A checkpoint of this version ends before [`CheckpointHistory::legacy_answers`].
+pub(crate) const LOG_DIRECTORY: &str = "log";
 const VERSION_4: u32 = 4;
 
-/// Appends the collected changes and the next part of a checkpoint, each if it is due.
+/// Appends the collected changes and the next part of a checkpoint, and puts a batch of rows, each if it is due.
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) {
-    context.log.advance(context.now_ms, &mut context.effects);
-    if context.log.is_checkpoint_due() {
+    let batch = context.history.is_batch_due().then(|| context.history.start_batch());
+    if batch.is_some() {
+        // The changes from which the rows follow are then in an entry before the put.
+        context.log.append_urgent_change(LogRecord::BatchStarted(context.history.recent.batch_number));
+    }
+    context.log.advance(context.now_ms, context.cpu_pressure, &mut context.effects);
+    if let Some(rows) = batch {
+        let on_stored = Completion(Completed::BatchStored);
+        context.effects.log_commands.push(LogCommand::PutRows { rows, on_stored });
+    }
+    if context.log.is_checkpoint_due() && context.history.is_ready_for_checkpoint() {
         let checkpoint = create_checkpoint(context, orders, dealers, watcher);
         context.log.start_checkpoint(checkpoint, &mut context.effects);
         let trades = watcher.missing_notices.list_unsynced_trades();
@@ -70,19 +79,24 @@ fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watc
             pending_trades: Arc::default(),
             controls: controls.clone(),
         }));
-    let (finished, old_trades) = context.finished.share_entries();
     Checkpoint {
-        funds: CheckpointFunds { accounts: accounts.collect(), payments: context.payments.clone() },
-        history: CheckpointHistory {
-            finished,
-            old_trades,
-            failures: context.failures.clone(),
+        funds: CheckpointFunds { accounts: accounts.collect() },
+        state: CheckpointState {
+            rows: context.history.recent.clone(),
+            failure_tags: context.failures.get_highest_tags().clone(),
             orders: orders.list_stored_orders().into_iter().cloned().collect(),
             claims: watcher.list_claims(),
             own_claims: watcher.own_claims.list_lookups(),
             attempt_inputs: orders.list_attempt_inputs(),
-            legacy_answers: LegacyAnswerLog::default(),
+            attempt_drafts: orders.list_attempt_drafts(),
+            run: context.run,
             quotes: dealers.list_records(),
+            credit: context
+                .list_credit_records()
+                .chain(orders.list_credit_records())
+                .chain([CreditRecord::Recovered(context.credit.is_recovery_logged)])
+                .collect(),
+            users: context.list_user_records(),
         },
     }
 }
@@ -102,26 +116,34 @@ pub fn abandon_open_orders(data_directory: &Path, network_id: NetworkId) -> anyh
 
 /// Fails if the log in `data_directory` lacks a segment since the start of its last complete checkpoint, or any if it has none.
 pub fn check_log_segments(data_directory: &Path) -> anyhow::Result<()> {
-    check_segments(&data_directory.join(LOG_DIRECTORY), |mut entry| {
-        let EntryHeader { version, generation, kind, .. } =
-            EntryHeader::deserialize(&mut entry).context("a log entry has no header")?;
-        let first_needed_generation = if kind == EntryKind::LastCheckpointPart { generation } else { 0 };
-        Ok(EntryGeneration { generation, first_needed_generation, keeps_predecessor: version > VERSION_4 })
-    })
+    check_segments(&data_directory.join(LOG_DIRECTORY), read_generation)
+}
+
+/// Like [`check_log_segments`], given the `entries` of that log.
+pub(crate) fn check_log_entries(data_directory: &Path, entries: &[LogEntry]) -> anyhow::Result<()> {
+    let generations = entries.iter().map(|entry| Ok((entry.position, read_generation(&entry.bytes)?)));
+    check_entries(&data_directory.join(LOG_DIRECTORY), generations)
+}
+
+fn read_generation(mut entry: &[u8]) -> anyhow::Result<EntryGeneration> {
+    let EntryHeader { version, generation, kind, .. } =
+        EntryHeader::deserialize(&mut entry).context("a log entry has no header")?;
+    let first_needed_generation = if kind == EntryKind::LastCheckpointPart { generation } else { 0 };
+    Ok(EntryGeneration { generation, first_needed_generation, keeps_predecessor: version > VERSION_4 })
 }
 
 /// The last complete checkpoint of a log, and the changes after it.
-struct StoredLog {
+struct StoredLog<'a> {
     checkpoint: Vec<u8>,
     /// `None` if the log has no checkpoint.
     checkpoint_version: Option<u32>,
     /// Each with its version, newest first.
-    change_lists: Vec<(u32, Vec<LogRecord>)>,
+    change_entries: Vec<(u32, &'a [u8])>,
     generation: u64,
 }
 
-fn read_log(entries: &[Vec<u8>], network_id: NetworkId) -> anyhow::Result<StoredLog> {
-    let (mut change_lists, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
+fn read_log(entries: &[Vec<u8>], network_id: NetworkId) -> anyhow::Result<StoredLog<'_>> {
+    let (mut change_entries, mut parts, mut checkpoint_generation) = (Vec::new(), Vec::new(), None);
     let (mut checkpoint_version, mut generation) = (None, 0);
     for entry in entries.iter().rev() {
         let mut body = &entry[..];
@@ -146,13 +168,13 @@ fn read_log(entries: &[Vec<u8>], network_id: NetworkId) -> anyhow::Result<Stored
         }
         // A part that follows the last complete checkpoint belongs to one that a crash has interrupted.
         if header.kind == EntryKind::Changes {
-            change_lists.push((header.version, decode_changes(header.version, body)?));
+            change_entries.push((header.version, body));
         } else if checkpoint_generation.is_some() {
             parts.push(body);
         }
     }
     parts.reverse();
-    Ok(StoredLog { checkpoint: parts.concat(), checkpoint_version, change_lists, generation })
+    Ok(StoredLog { checkpoint: parts.concat(), checkpoint_version, change_entries, generation })
 }
 
 /// Restores the state of `entries` into components that are new.
@@ -163,12 +185,28 @@ pub(crate) fn recover_state(
     dealers: &mut Dealers,
     watcher: &mut Watcher,
 ) -> anyhow::Result<()> {
-    let StoredLog { checkpoint, checkpoint_version, change_lists, generation } =
+    let StoredLog { checkpoint, checkpoint_version, change_entries, generation } =
         read_log(entries, *context.configuration.get_network_id())?;
-    if let Some(version) = checkpoint_version {
-        restore_checkpoint(decode_checkpoint(version, &checkpoint)?, context, orders, dealers, watcher);
-    }
-    context.log.resume_log(generation, checkpoint, change_lists.iter().map(|(_, list)| list.len()).sum());
+    // Both take tens of milliseconds of a busy gateway's takeover.
+    let (rows, change_lists) = std::thread::scope(|scope| {
+        let change_lists = scope.spawn(|| {
+            (change_entries.iter().map(|&(version, body)| Ok((version, decode_changes(version, body)?))))
+                .collect::<anyhow::Result<Vec<_>>>()
+        });
+        let decoded =
+            checkpoint_version.map(|version| decode_checkpoint(version, &checkpoint)).transpose()?;
+        let rows = decoded.map_or_else(RecentRows::default, |decoded| {
+            restore_checkpoint(decoded, context, orders, dealers, watcher)
+        });
+        anyhow::Ok((rows, change_lists.join().expect("decoding does not panic")?))
+    })?;
+    let mut logged_batch_number = rows.batch_number;
+    // An earlier release's checkpoint is replaced as soon as the table has its rows.
+    let (checkpoint_bytes, migrated_count) =
+        if checkpoint_version == Some(LOG_VERSION) { (checkpoint.len(), 0) } else { (0, rows.count_rows()) };
+    context.history.restore_rows(rows)?;
+    let change_count: usize = change_lists.iter().map(|(_, list)| list.len()).sum();
+    context.log.resume_log(generation, checkpoint_bytes, migrated_count + change_count);
     let has_version_4 = change_lists.iter().any(|(version, _)| *version == VERSION_4);
     let changes =
         change_lists.into_iter().rev().flat_map(|(version, list)| std::iter::repeat(version).zip(list));
@@ -186,13 +224,13 @@ pub(crate) fn recover_state(
                     // A checkpoint of version 3 can only count its failures, and an older backup must give the same tags. The
                     // release that wrote version 4 has already returned the other tags in cursors.
                     if version == version3::VERSION && !has_version_4 {
-                        context.failures.push_counted_order(stored.client, order);
+                        context.failures.push_counted_order(&mut context.history, stored.client, order);
                     } else {
-                        context.failures.push_order(stored.client, order);
+                        context.failures.push_order(&mut context.history, stored.client, order);
                     }
                     context.failures.confirm_failure();
                 }
-                context.finished.insert(&nullifier, finished);
+                context.history.insert_finished(&nullifier, finished, None);
             }
             LogRecord::OrderFailed(nullifier, failure) => orders.record_failure(nullifier, failure),
             LogRecord::LeaseRenewed { nullifier, lease_end_ms } => {
@@ -206,25 +244,61 @@ pub(crate) fn recover_state(
             LogRecord::Quote(record) => dealers.restore_record(context, record),
             LogRecord::InputsGranted(attempt) => orders.restore_inputs(attempt),
             LogRecord::InputsReleased(_) | LogRecord::FailedOrderCancelled(_) => {}
-            LogRecord::FailureReplicated(failure) => {
+            LogRecord::FailureCopied(failure) => {
                 orders.apply_final_failure(context, failure);
                 context.failures.confirm_failure();
             }
-            LogRecord::Replicated(progress) => {
-                context.log.replica_progress = progress.clone();
-                context.replicas.restore_progress(progress);
+            LogRecord::Copied(progress) => {
+                context.log.copy_progress = progress.clone();
+                context.copies.restore_progress(progress);
             }
             LogRecord::KillSwitchEnded(key, end_ms) => {
                 context.log.kill_switch_end_times_ms.insert(key, end_ms);
             }
             LogRecord::NoticesUnsynced(trades) => watcher.missing_notices.restore_trades(trades),
             LogRecord::TagsAliased(aliases) => context.failures.tag_aliases = aliases,
+            LogRecord::Credit(record) => restore_credit_record(context, orders, record),
+            LogRecord::AttemptDrafted(nullifier, draft) => orders.restore_draft(&nullifier, draft),
+            LogRecord::RunAdvanced(run) => context.run = run,
+            LogRecord::User(record) => context.restore_user_record(record),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),
+            LogRecord::BatchStarted(number) => logged_batch_number = number,
         }
     }
+    if context.history.recent.batch_number > logged_batch_number {
+        adopt_unlogged_failures(context, orders);
+    }
     Ok(())
+}
+
+/// Logs the final failures of a table that is newer than the log, as that of a running gateway's backup can be. The ledger
+/// restores all its other rows.
+fn adopt_unlogged_failures(context: &mut Context, orders: &mut Orders) {
+    for client in Vec::from_iter(context.accounts.iter().map(|account| account.keys.get_account())) {
+        for order in context.failures.list_unlogged_failures(&context.history, client) {
+            if let Some(Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(_) }) =
+                context.history.get_finished(&order.nullifier)
+            {
+                let failure = FinalFailure { client, order, fingerprint };
+                context.log.append_change(LogRecord::FailureCopied(failure.clone()));
+                orders.apply_final_failure(context, failure);
+                context.failures.confirm_failure();
+            }
+        }
+    }
+}
+
+fn restore_credit_record(context: &mut Context, orders: &mut Orders, record: CreditRecord) {
+    match record {
+        CreditRecord::ControlsSet(key, controls) => _ = context.credit.controls.insert(key, controls),
+        CreditRecord::Copied { version, uncopied_accounts } => {
+            context.copies.credit.restore_progress(version, uncopied_accounts)
+        }
+        CreditRecord::Reserved(nullifier, dealers) => orders.restore_credit(nullifier, dealers),
+        CreditRecord::Recovered(is_recovered) => context.credit.is_recovery_logged = is_recovered,
+    }
 }
 
 fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<LogRecord>> {
@@ -235,13 +309,12 @@ fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<LogRecord>> {
 }
 
 fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
-    if version == version3::VERSION {
-        return Ok(decode_body::<version3::Checkpoint>(body)?.into());
-    }
-    let no_quotes = Vec::<QuoteRecord>::new();
     match version {
-        VERSION_4 => decode_body(&[body, &encode(&(LegacyAnswerLog::default(), no_quotes))].concat()),
-        VERSION_5 => decode_body(&[body, &encode(&no_quotes)].concat()),
+        version3::VERSION => decode_body::<version3::Checkpoint>(body).map(Into::into),
+        VERSION_4 => {
+            decode_checkpoint(version5::VERSION, &[body, &encode(&LegacyAnswerLog::default())].concat())
+        }
+        version5::VERSION => decode_body::<version5::Checkpoint>(body).map(Into::into),
         _ => decode_body(body),
     }
 }
@@ -251,13 +324,14 @@ fn decode_body<T: BorshDeserialize>(body: &[u8]) -> anyhow::Result<T> {
     borsh::from_slice(body).ok().with_context(|| format!("a log entry of {} bytes is malformed", body.len()))
 }
 
+/// Returns the rows, which are left to the caller.
 fn restore_checkpoint(
-    Checkpoint { funds, history }: Checkpoint,
+    Checkpoint { funds, state }: Checkpoint,
     context: &mut Context,
     orders: &mut Orders,
     dealers: &mut Dealers,
     watcher: &mut Watcher,
-) {
+) -> RecentRows {
     for StoredAccount { key, wallet, pending_trades, controls, entitlements } in funds.accounts {
         context.accounts.restore_controls(key, controls);
         let Some(index) = context.accounts.find_account(&key) else { continue };
@@ -265,14 +339,20 @@ fn restore_checkpoint(
         context.accounts[index].entitlements = entitlements;
         context.accounts[index].pending_trades = pending_trades;
     }
-    context.finished = FinishedIndex::from_entries(history.finished, history.old_trades);
-    context.payments = funds.payments;
-    context.failures = history.failures;
-    history.quotes.into_iter().for_each(|record| dealers.restore_record(context, record));
-    history.orders.into_iter().for_each(|order| orders.restore_order(context, order));
-    history.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
-    history.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
-    watcher.own_claims.restore_claims(context, history.own_claims);
+    context.failures = FailureLog::from_tags(state.failure_tags);
+    state.quotes.into_iter().for_each(|record| dealers.restore_record(context, record));
+    state.orders.into_iter().for_each(|order| orders.restore_order(context, order));
+    state.attempt_inputs.into_iter().for_each(|attempt| orders.restore_inputs(attempt));
+    state
+        .attempt_drafts
+        .into_iter()
+        .for_each(|(nullifier, draft)| orders.restore_draft(&nullifier, Some(draft)));
+    context.run = state.run;
+    state.credit.into_iter().for_each(|record| restore_credit_record(context, orders, record));
+    state.users.into_iter().for_each(|record| context.restore_user_record(record));
+    state.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));
+    watcher.own_claims.restore_claims(context, state.own_claims);
+    state.rows
 }
 
 #[cfg(test)]
@@ -324,7 +404,7 @@ mod tests {
             // The first two changes precede the checkpoint's only part.
             for _ in 0..4 {
                 writer.append_urgent_change(LogRecord::Restored);
-                writer.advance(0, &mut effects);
+                writer.advance(0, vireo_runtime::CpuPressure::NONE, &mut effects);
                 if let Some(Completion(Completed::Checkpoint(progress))) =
                     effects.jobs.pop().map(|job| (job.run)())
                 {
@@ -337,6 +417,7 @@ mod tests {
                         log.append(&entry, retention_key).unwrap();
                     }
                     LogCommand::Prune { below_retention_key } => log.prune(below_retention_key).unwrap(),
+                    LogCommand::PutRows { .. } => unreachable!("the writer puts no rows"),
                 }
             }
             log.sync().unwrap();

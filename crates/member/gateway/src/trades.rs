@@ -54,11 +54,21 @@ impl PendingTrade {
 }
 
 /// Returns `None` unless the memo's price explains its cash, since no commitment in the event covers the price.
-fn create_trade_line(market: &Market, legs: &LineLegs, amounts: &LineAmounts) -> Option<TradeLine> {
+fn create_trade_line(
+    market: &Market,
+    legs: &LineLegs,
+    amounts: &LineAmounts,
+    stage: TradeStage,
+) -> Option<TradeLine> {
     let instrument = market.get_instrument_by_assets(&legs.assets)?;
     let LineAmounts { quantity, price, cash, settlement_date } = *amounts;
     let principal = compute_principal(quantity, price).ok()?;
-    let accrued = market.find_traded_accrued(instrument, quantity, settlement_date, principal, cash)?;
+    let accrued = match stage {
+        TradeStage::Booked(_) => {
+            market.find_booked_accrued(instrument, quantity, settlement_date, principal, cash)?
+        }
+        _ => market.find_traded_accrued(instrument, quantity, settlement_date, principal, cash)?,
+    };
     let (instrument, side) = (instrument.id.clone(), legs.assets.side);
     Some(TradeLine { instrument, side, quantity, price, principal, accrued, cash, settlement_date })
 }
@@ -73,6 +83,7 @@ pub(crate) fn create_trade_status(
     let accepted = LedgerPosition::from(receipt.get_header());
     let (effects, mode, challenge_deadline_ledger_ms, stage) = match receipt.get_event() {
         Event::TradeSettled(effects) => (effects, Mode::Proven, None, TradeStage::Settled(accepted)),
+        Event::TradeBooked(effects) => (effects, Mode::Proven, None, TradeStage::Booked(accepted)),
         Event::ClaimAccepted { effects, challenge_deadline_ms, .. } => {
             (effects, Mode::Optimistic, Some(*challenge_deadline_ms), TradeStage::Pending)
         }
@@ -82,7 +93,7 @@ pub(crate) fn create_trade_status(
     let party = if reference.client == account { Party::Client } else { Party::Dealer };
     let counterparty = market.get_member_by_account(&reference.get_account(party.get_counterparty()));
     let lines: Option<_> = (effects.lines.iter().zip(opened.get_trade_lines().unwrap_or_default()))
-        .map(|(legs, amounts)| create_trade_line(market, legs, amounts))
+        .map(|(legs, amounts)| create_trade_line(market, legs, amounts, stage))
         .collect();
     Some(TradeStatus {
         nullifier: reference.nullifier,
@@ -150,15 +161,23 @@ pub(crate) fn create_trade_updates(
         let is_client =
             receipt.get_event().find_trade().is_some_and(|trade| trade.client == account.keys.get_account());
         let order_id = match account.pending_trades.get(nullifier) {
-            Some(trade) => trade.order.as_ref().map(|order| order.order_id.as_str()),
-            None => context.finished.find_order_id(nullifier).filter(|_| is_client),
+            Some(trade) => trade.order.as_ref().map(|order| order.order_id.clone()),
+            None if is_client => context.history.find_order_id(nullifier),
+            None => None,
         };
         let Header { height, wall_time_ms, .. } = *receipt.get_header();
-        let (sequence, order_id) = (first_sequence + index as u64, order_id.map(str::to_owned));
+        let sequence = first_sequence + index as u64;
         let order_alias = find_order_alias(account.keys.get_account(), receipt);
         Some(TradeUpdate { sequence, height, wall_time_ms, order_id, order_alias, change })
     });
+    // The range comes second, since `first_sequence` can be `u64::MAX` if there is no receipt.
+    let set_sequences =
+        receipts.iter().zip(first_sequence..).filter(|(receipt, _)| receipt.get_event().find_set().is_some());
+    let obligations = set_sequences.filter_map(|(_, sequence)| {
+        context.history.get_obligation_update(&account.keys.get_account(), sequence)
+    });
     TradeUpdates {
+        obligations: obligations.collect(),
         updates: updates.collect(),
         payments,
         next_sequence: first_sequence + receipts.len() as u64,
@@ -184,7 +203,7 @@ pub(crate) fn record_trade(
         let outcome = Outcome::Recorded { first_sequence: trade.first_sequence, final_sequence: sequence };
         let (fingerprint, order_id) =
             trade.order.map(|order| (order.fingerprint, order.order_id.into())).unzip();
-        context.finished.insert_trade(&trade.status.nullifier, Finished { fingerprint, outcome }, order_id);
+        context.history.insert_finished(&trade.status.nullifier, Finished { fingerprint, outcome }, order_id);
     }
 }
 

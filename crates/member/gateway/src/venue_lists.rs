@@ -1,17 +1,19 @@
 //! The venues that each member trusts with its plaintext.
 //!
 //! The lists are in a file beside the members file, not in the log: an old or empty data directory would otherwise
-//! show a member's orders and notes to venues that it has excluded.
+//! show a member's orders and notes to venues that it has excluded. A second file in the data directory carries
+//! the lists to the other replicas. Of two files, the one with the higher revision counts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use serde::{Deserialize, Serialize};
 use vireo_market::MemberId;
 use vireo_protocol::VenueId;
-use vireo_runtime::{FileError, FormatVersion, Priority, read_json, write_secret_json};
+use vireo_replication::{ExternalState, Session, StartKind};
+use vireo_runtime::{FileError, FormatVersion, Priority, encode_json, read_json, write_secret_json};
 
 use crate::{
     accounts::AccountIndex,
@@ -19,27 +21,88 @@ use crate::{
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
 };
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Within the data directory.
+pub(crate) const VENUE_LISTS_FILE: &str = "venue-lists.json";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct VenuesFile {
     version: FormatVersion<1>,
+    /// At least the Unix time of the change in milliseconds, so that it also exceeds those of a lost history.
+    #[serde(default)]
+    revision: u64,
     members: BTreeMap<MemberId, BTreeSet<VenueId>>,
+}
+
+impl VenuesFile {
+    /// An absent file holds no list.
+    fn read(path: &Path) -> Result<Self, FileError> {
+        if path.try_exists().map_err(FileError::from_io(path))? {
+            read_json(path)
+        } else {
+            Ok(Self::default())
+        }
+    }
+}
+
+/// The file beside the members file, on a replica that has no session.
+#[derive(Debug)]
+pub(crate) struct StandbyVenues(pub PathBuf);
+
+impl StandbyVenues {
+    /// Replaces the file by the result of `read_other`, if that has a higher revision.
+    fn merge_file(&self, read_other: impl FnOnce() -> anyhow::Result<VenuesFile>) {
+        let merge_other = |other: VenuesFile| {
+            let is_newer = other.revision > VenuesFile::read(&self.0)?.revision;
+            anyhow::Ok(is_newer.then(|| write_secret_json(&self.0, &other)).transpose()?)
+        };
+        if let Err(error) = read_other().and_then(merge_other) {
+            tracing::warn!("cannot update the venue lists: {error:#}");
+        }
+    }
+
+    /// Copies the lists that the active replica has written.
+    pub fn update_file(&self, data_directory: &Path) {
+        self.merge_file(|| Ok(VenuesFile::read(&data_directory.join(VENUE_LISTS_FILE))?));
+    }
+}
+
+impl ExternalState for StandbyVenues {
+    /// An invalid file stops the replica at its next session.
+    fn read_state(&self) -> Vec<u8> {
+        encode_json(&VenuesFile::read(&self.0).unwrap_or_default())
+    }
+
+    fn merge_state(&self, state: &[u8]) {
+        self.merge_file(|| Ok(serde_json::from_slice(state)?));
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct VenueLists {
     file: VenuesFile,
-    /// `None` in a simulation.
-    path: Option<PathBuf>,
+    /// The path of the venues file. `None` in a simulation.
+    store: Option<(PathBuf, Session)>,
     is_saving: bool,
 }
 
 impl VenueLists {
-    /// An absent file holds no list.
-    pub fn open(path: PathBuf) -> Result<Self, FileError> {
-        let is_present = path.try_exists().map_err(FileError::from_io(&path))?;
-        let file = if is_present { read_json(&path)? } else { VenuesFile::default() };
-        Ok(Self { file, path: Some(path), is_saving: false })
+    pub async fn open(
+        venues_file: PathBuf,
+        data_directory: &Path,
+        session: &Session,
+    ) -> anyhow::Result<Self> {
+        let shared = VenuesFile::read(&data_directory.join(VENUE_LISTS_FILE))?;
+        let mut candidates = vec![shared.clone()];
+        // After a takeover, a later file can hold only a change that was never confirmed.
+        if session.get_start_kind() == StartKind::Restart {
+            candidates.push(VenuesFile::read(&venues_file)?);
+        }
+        let file = candidates.into_iter().max_by_key(|file| file.revision).expect("there is a candidate");
+        if file != shared {
+            session.write_file(VENUE_LISTS_FILE, encode_json(&file), || {})?;
+        }
+        Ok(Self { file, store: Some((venues_file, session.clone())), is_saving: false })
     }
 }
 
@@ -88,11 +151,17 @@ pub(crate) fn set_venues(
     if std::mem::replace(&mut context.venue_lists.is_saving, true) {
         return Err(ApiError::new(ErrorCode::Unavailable, "another venue list is being saved"));
     }
-    let (mut file, path) = (context.venue_lists.file.clone(), context.venue_lists.path.clone());
+    let (mut file, store) = (context.venue_lists.file.clone(), context.venue_lists.store.clone());
+    file.revision = context.get_receipt_time_ms().max(file.revision + 1);
     file.members.insert(member, venues.into_iter().collect());
     file.members.retain(|_, list| !list.is_empty());
     context.effects.spawn_job(Priority::Normal, move || {
-        let result = path.map_or(Ok(()), |path| write_secret_json(path, &file));
+        let result = store.map_or(Ok(()), |(path, session)| {
+            write_secret_json(path, &file)?;
+            // It fails only once the session has ended, and no reply leaves after that.
+            _ = session.replace_file(VENUE_LISTS_FILE, encode_json(&file));
+            Ok(())
+        });
         Completion(Completed::VenuesSaved { caller, account, result: result.map(|()| file) })
     });
     Ok(None)

@@ -9,24 +9,22 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
 use vireo_crypto::PublicKey;
 use vireo_market::{Asset, Market};
 use vireo_protocol::{
-    AssetId, Event, Mode, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream, TradeEffects,
+    AssetId, Event, Mode, NettingSet, Nullifier, Party, PaymentEffects, PaymentKind, Receipt, Stream,
+    TradeEffects,
 };
 use vireo_prover::{PaymentTerms, Remittance, TermsItem};
 use vireo_wallet::{GroupId, NoteChange, OpenedEvent, Wallet, open_account_events};
 
 use crate::{
-    AssetFormat, BlockTime, Checkpoint, Holding, Movement, MovementKind, PaymentLabels, Statement, Trade,
-    TradeLine, TradeState, UnknownAsset, Viewer,
+    AssetFormat, BlockTime, Checkpoint, Holding, Movement, MovementKind, Obligation, ObligationState,
+    PaymentLabels, Statement, Trade, TradeLine, TradeState, UnknownAsset, Viewer, list_line_assets,
 };
 
-/// The number of events whose openings share one batch verification, and so one thread.
-const EVENTS_PER_BATCH: usize = 256;
 /// One chunk is opened on all threads while the previous one is applied.
-const EVENTS_PER_CHUNK: usize = 16 * EVENTS_PER_BATCH;
+const EVENTS_PER_CHUNK: usize = 4_096;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
@@ -61,6 +59,8 @@ pub struct StatementBuilder<'a> {
     market: &'a Market,
     opening: BlockTime,
     closing: BlockTime,
+    next_sequence: u64,
+    /// It is ahead of `next_sequence` while the claims that are pending in a snapshot are read.
     wallet: Wallet,
     group_amounts: HashMap<GroupId, u64>,
     /// `None` until an event after the opening height is applied.
@@ -68,6 +68,9 @@ pub struct StatementBuilder<'a> {
     pending_claims: BTreeMap<Nullifier, PendingClaim>,
     /// Each with the position of its acceptance in the account's stream.
     final_trades: Vec<(u64, Trade)>,
+    /// The netted trades of the period, by the position of their bookings in the account's stream.
+    booked_trades: BTreeMap<u64, Trade>,
+    final_obligations: Vec<Obligation>,
     movements: Vec<Movement>,
     payment_labels: BTreeMap<(Nullifier, Option<u16>), PaymentLabels>,
 }
@@ -76,11 +79,11 @@ fn open_receipts<'a>(
     viewer: &Viewer,
     receipts: &'a [Arc<Receipt>],
 ) -> Vec<(&'a Arc<Receipt>, OpenedEvent<'a>)> {
-    let open_batch = |batch: &'a [Arc<Receipt>]| {
-        let events = batch.iter().map(|receipt| receipt.get_event());
-        batch.iter().zip(open_account_events(viewer.account, &viewer.viewing_key, events, &mut rand::rng()))
-    };
-    receipts.par_chunks(EVENTS_PER_BATCH).flat_map_iter(open_batch).collect()
+    let events = receipts.iter().map(|receipt| receipt.get_event());
+    receipts
+        .iter()
+        .zip(open_account_events(viewer.account, &viewer.viewing_key, events, &mut rand::rng()))
+        .collect()
 }
 
 impl<'a> StatementBuilder<'a> {
@@ -107,43 +110,67 @@ impl<'a> StatementBuilder<'a> {
             market,
             opening,
             closing,
+            next_sequence: 0,
             wallet: Wallet::new(viewer.account),
             group_amounts: HashMap::new(),
             opening_balances: None,
             pending_claims: BTreeMap::new(),
             final_trades: Vec::new(),
+            booked_trades: BTreeMap::new(),
+            final_obligations: Vec::new(),
             movements: Vec::new(),
             payment_labels: BTreeMap::new(),
         })
     }
 
-    /// Starts a statement whose opening is the block of `checkpoint`.
-    pub fn from_checkpoint(
-        viewer: &'a Viewer,
-        market: &'a Market,
-        checkpoint: Checkpoint,
-        closing: BlockTime,
-    ) -> Result<Self, StatementError> {
+    /// Starts a new builder from `checkpoint`, whose block must not be above the opening height.
+    pub fn with_checkpoint(self, checkpoint: Checkpoint) -> Result<Self, StatementError> {
         let Checkpoint { account, block, wallet, pending_claims } = checkpoint;
-        if account != viewer.account {
-            return Err(StatementError::WrongCheckpoint { expected: viewer.account, actual: account });
+        if account != self.viewer.account {
+            return Err(StatementError::WrongCheckpoint { expected: self.viewer.account, actual: account });
         }
+        assert!(block.height <= self.opening.height, "the checkpoint is above the opening height");
+        let next_sequence = wallet.get_event_count();
+        Ok(Self { pending_claims, ..self.with_wallet(wallet, next_sequence) })
+    }
+
+    /// Starts a new builder from the account's `wallet` at any point up to the opening height. The receipts from
+    /// `first_sequence` on must include the acceptance of each claim that is pending in it, with a readable memo.
+    ///
+    /// Everything else that a statement needs of earlier events must therefore be in the wallet.
+    pub fn with_wallet(self, wallet: impl Into<Arc<Wallet>>, first_sequence: u64) -> Self {
         let get_amount = |change| match change {
             NoteChange::Added { group, amount, .. } => Some((group, amount)),
             NoteChange::Removed { .. } => None,
         };
+        let wallet = Arc::unwrap_or_clone(wallet.into());
         let group_amounts = wallet.list_notes().filter_map(get_amount).collect();
-        Ok(Self { wallet, group_amounts, pending_claims, ..Self::new(viewer, market, block, closing)? })
+        Self { next_sequence: first_sequence, wallet, group_amounts, ..self }
+    }
+
+    /// Returns about how much memory the builder and its statement take.
+    pub fn estimate_bytes(&self) -> usize {
+        const NOTE_BYTES: usize = 512;
+        const TRADE_BYTES: usize = 512;
+        self.group_amounts.len() * NOTE_BYTES
+            + self.pending_claims.len() * (TRADE_BYTES + 2 * NOTE_BYTES)
+            + (self.final_trades.len() + self.booked_trades.len() + self.final_obligations.len())
+                * TRADE_BYTES
+            + self.wallet.get_book().list_obligations().len() * 2 * TRADE_BYTES
+            + self.movements.len() * size_of::<Movement>()
     }
 
     /// Returns the position of the next receipt to apply in the account's stream.
     pub fn get_next_sequence(&self) -> u64 {
-        self.wallet.get_event_count()
+        self.next_sequence
     }
 
     /// Passes over a record that the settlement nodes withhold, which moves no note of the account.
     pub fn skip_record(&mut self) {
-        self.wallet.skip_event();
+        if self.next_sequence == self.wallet.get_event_count() {
+            self.wallet.skip_event();
+        }
+        self.next_sequence += 1;
     }
 
     /// Every receipt up to the closing height must have been applied.
@@ -196,8 +223,17 @@ impl<'a> StatementBuilder<'a> {
         }
         let mut trades = self.final_trades;
         trades.extend(self.pending_claims.into_values().map(|claim| (claim.sequence, claim.trade)));
+        trades.extend(self.booked_trades);
         trades.sort_unstable_by_key(|(sequence, _)| *sequence);
-        let traded_assets = trades.iter().flat_map(|(_, trade)| trade.list_assets());
+        let (mut obligations, book) = (self.final_obligations, self.wallet.get_book());
+        obligations
+            .extend((book.list_obligations()).map(|booked| {
+                Obligation::new(self.market, booked, ObligationState::from_book(book, booked))
+            }));
+        obligations.sort_unstable_by_key(|obligation| obligation.booking_sequence);
+        let lines = (trades.iter().map(|(_, trade)| &trade.lines[..]))
+            .chain(obligations.iter().map(|obligation| &obligation.lines[..]));
+        let traded_assets = lines.flat_map(list_line_assets);
         AssetFormat::index_assets(self.market, holdings.keys().copied().chain(traded_assets))?;
         Ok(Statement {
             account: self.viewer.account,
@@ -205,6 +241,7 @@ impl<'a> StatementBuilder<'a> {
             closing: self.closing,
             holdings,
             trades: trades.into_iter().map(|(_, trade)| trade).collect(),
+            obligations,
             movements: self.movements,
             payment_labels: self.payment_labels,
             unreadable_note_count: self.wallet.get_unreadable_note_count(),
@@ -221,7 +258,7 @@ impl<'a> StatementBuilder<'a> {
     }
 
     fn apply_event(&mut self, receipt: &Receipt, opened: &OpenedEvent) -> Result<(), StatementError> {
-        let (block, sequence) = (BlockTime::from(receipt.get_header()), self.wallet.get_event_count());
+        let (block, sequence) = (BlockTime::from(receipt.get_header()), self.next_sequence);
         let expected_position = (Stream::Account(self.viewer.account), sequence);
         if !receipt.proved.record.list_positions().any(|position| position == expected_position) {
             return Err(StatementError::MissingReceipt { height: block.height, expected_sequence: sequence });
@@ -229,7 +266,15 @@ impl<'a> StatementBuilder<'a> {
         if block.height > self.opening.height && self.opening_balances.is_none() {
             self.opening_balances = Some(self.sum_balances());
         }
-        let deltas = self.update_wallet(opened);
+        self.next_sequence += 1;
+        if block.height > self.opening.height {
+            self.record_netting(receipt.get_event(), opened, sequence, block);
+        }
+        let deltas = if sequence < self.wallet.get_event_count() {
+            NoteDeltas::new()
+        } else {
+            self.update_wallet(opened)
+        };
         match receipt.get_event() {
             Event::TradeSettled(effects) => {
                 self.accept_trade(effects, opened, Mode::Proven, sequence, block, deltas);
@@ -276,6 +321,69 @@ impl<'a> StatementBuilder<'a> {
         deltas
     }
 
+    /// Must precede the wallet's update, which removes the obligations of a settled or cancelled set.
+    fn record_netting(&mut self, event: &Event, opened: &OpenedEvent, sequence: u64, block: BlockTime) {
+        match event {
+            Event::TradeBooked(effects) => {
+                let trade = self.create_trade(effects, opened, Mode::Proven, TradeState::Booked, block);
+                self.booked_trades.insert(sequence, trade);
+            }
+            Event::SetSettled(set) => {
+                self.finish_set(set, ObligationState::Settled(block), TradeState::Settled(block))
+            }
+            Event::SetCancelled(set) => {
+                self.finish_set(set, ObligationState::Cancelled(block), TradeState::Cancelled(block))
+            }
+            _ => {}
+        }
+    }
+
+    fn finish_set(&mut self, set: &NettingSet, state: ObligationState, trade_state: TradeState) {
+        let book = self.wallet.get_book();
+        let booked =
+            book.get_set(&set.compute_id()).into_iter().flat_map(|set| book.list_set_obligations(set));
+        let mut obligations =
+            Vec::from_iter(booked.map(|booked| Obligation::new(self.market, booked, state)));
+        obligations.sort_unstable_by_key(|obligation| obligation.booking_sequence);
+        for obligation in obligations {
+            self.booked_trades
+                .entry(obligation.booking_sequence)
+                .and_modify(|trade| trade.state = trade_state);
+            if let ObligationState::Settled(block) = state {
+                let Obligation { nullifier, party, counterparty, ref lines, .. } = obligation;
+                self.record_settlement((nullifier, party, counterparty), lines, &NoteDeltas::new(), block);
+            }
+            self.final_obligations.push(obligation);
+        }
+    }
+
+    fn create_trade(
+        &self,
+        effects: &TradeEffects,
+        opened: &OpenedEvent,
+        mode: Mode,
+        state: TradeState,
+        accepted: BlockTime,
+    ) -> Trade {
+        let is_netted = state == TradeState::Booked;
+        let reference = &effects.reference;
+        let party = if reference.client == self.viewer.account { Party::Client } else { Party::Dealer };
+        let lines: Vec<_> = (effects.lines.iter().zip(opened.get_trade_lines().unwrap_or_default()))
+            .map(|(legs, amounts)| TradeLine::from_amounts(self.market, legs.assets, amounts, is_netted))
+            .collect();
+        Trade {
+            nullifier: reference.nullifier,
+            party,
+            counterparty: reference.get_account(party.get_counterparty()),
+            venue: reference.venue,
+            mode,
+            is_netted,
+            accepted,
+            state,
+            lines,
+        }
+    }
+
     fn accept_trade(
         &mut self,
         effects: &TradeEffects,
@@ -285,22 +393,8 @@ impl<'a> StatementBuilder<'a> {
         accepted: BlockTime,
         deltas: NoteDeltas,
     ) {
-        let reference = &effects.reference;
-        let party = if reference.client == self.viewer.account { Party::Client } else { Party::Dealer };
-        let lines: Vec<_> = (effects.lines.iter().zip(opened.get_trade_lines().unwrap_or_default()))
-            .map(|(legs, amounts)| TradeLine::new(self.market, legs.assets, amounts))
-            .collect();
-        let funding_deltas = if lines.is_empty() { deltas } else { NoteDeltas::new() };
-        let trade = Trade {
-            nullifier: reference.nullifier,
-            party,
-            counterparty: reference.get_account(party.get_counterparty()),
-            venue: reference.venue,
-            mode,
-            accepted,
-            state: TradeState::Pending,
-            lines,
-        };
+        let trade = self.create_trade(effects, opened, mode, TradeState::Pending, accepted);
+        let funding_deltas = if trade.lines.is_empty() { deltas } else { NoteDeltas::new() };
         self.pending_claims.insert(trade.nullifier, PendingClaim { sequence, trade, funding_deltas });
     }
 
@@ -315,13 +409,19 @@ impl<'a> StatementBuilder<'a> {
             return;
         };
         if matches!(state, TradeState::Settled(_)) {
-            self.record_settlement(&claim, block);
+            let Trade { nullifier, party, counterparty, ref lines, .. } = claim.trade;
+            self.record_settlement((nullifier, party, counterparty), lines, &claim.funding_deltas, block);
         }
         self.final_trades.push((claim.sequence, claim.trade));
     }
 
-    fn record_settlement(&mut self, claim: &PendingClaim, block: BlockTime) {
-        let Trade { nullifier, party, counterparty, .. } = claim.trade;
+    fn record_settlement(
+        &mut self,
+        (nullifier, party, counterparty): (Nullifier, Party, PublicKey),
+        lines: &[TradeLine],
+        funding_deltas: &NoteDeltas,
+        block: BlockTime,
+    ) {
         let mut add_movement = |kind, (line_number, entry_number), settlement_date, asset, amount| {
             if amount != 0 {
                 self.movements.push(Movement {
@@ -337,7 +437,7 @@ impl<'a> StatementBuilder<'a> {
                 });
             }
         };
-        for (line, line_number) in claim.trade.lines.iter().zip(1..) {
+        for (line, line_number) in lines.iter().zip(1..) {
             let kind = match self.market.get_asset(&line.assets.traded_asset) {
                 Some(Asset::Currency(_)) => MovementKind::FxTrade,
                 Some(Asset::Bond(_)) | None => MovementKind::BondTrade,
@@ -353,8 +453,8 @@ impl<'a> StatementBuilder<'a> {
                 );
             }
         }
-        for ((&asset, &amount), number) in claim.funding_deltas.iter().zip(1..) {
-            let entry_number = (claim.funding_deltas.len() > 1).then_some(number);
+        for ((&asset, &amount), number) in funding_deltas.iter().zip(1..) {
+            let entry_number = (funding_deltas.len() > 1).then_some(number);
             add_movement(MovementKind::Unreadable, (None, entry_number), None, asset, amount);
         }
     }

@@ -12,7 +12,7 @@ use vireo_wallet::Wallet;
 
 use crate::{BlockTime, builder::PendingClaim};
 
-/// It shows the amount of each unspent note and pending claim, and cannot spend.
+/// It shows the amount of each unspent note, pending claim and open obligation, and cannot spend.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
     pub(crate) account: PublicKey,

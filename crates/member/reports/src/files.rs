@@ -13,7 +13,7 @@ use vireo_runtime::sync_directory;
 
 use crate::{
     Movement, OrderIds, Statement, create_balance_table, create_blotter_table, create_movement_table,
-    format::format_reference, iso20022,
+    create_obligation_table, format::format_reference, iso20022,
 };
 
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
@@ -25,7 +25,7 @@ pub struct WriteError {
     pub source: io::Error,
 }
 
-type WriteContent<'a, W = BufWriter<File>> = Box<dyn Fn(&mut W) -> io::Result<()> + Send + Sync + 'a>;
+pub type WriteContent<'a> = Box<dyn Fn(&mut dyn Write) -> io::Result<()> + Send + Sync + 'a>;
 
 /// Creates `output_directory` with mode 0700 and all its files, synced, or nothing. It must be absent or empty.
 ///
@@ -43,13 +43,13 @@ pub fn write_statement_files(
 }
 
 /// Returns the name of each file, with the function that writes it.
-pub fn list_statement_files<'a, W: Write>(
+pub fn list_statement_files<'a>(
     statement: &'a Statement,
     market: &'a Market,
     order_ids: &'a OrderIds,
     with_confirmations: bool,
-) -> Vec<(String, WriteContent<'a, W>)> {
-    let mut files: Vec<(String, WriteContent<W>)> = vec![
+) -> Vec<(String, WriteContent<'a>)> {
+    let mut files: Vec<(String, WriteContent)> = vec![
         // A spreadsheet would read a price such as 9-16 as a date.
         (
             "blotter.csv".into(),
@@ -61,6 +61,10 @@ pub fn list_statement_files<'a, W: Write>(
         ),
         ("balances.csv".into(), Box::new(|file| create_balance_table(statement, market)?.write_csv(file))),
         ("movements.csv".into(), Box::new(|file| create_movement_table(statement, market)?.write_csv(file))),
+        (
+            "obligations.csv".into(),
+            Box::new(|file| create_obligation_table(statement, market, order_ids)?.write_csv(file)),
+        ),
         ("semt.002.xml".into(), Box::new(|file| iso20022::write_holdings_report(statement, market, file))),
     ];
     if iso20022::has_cash_holdings(statement, market) {

@@ -8,9 +8,9 @@ use vireo_protocol::Nullifier;
 use vireo_tables::Keyword;
 
 use crate::{
-    AssetFormat, Movement, Statement, Trade, TradeLine, UnknownAsset,
+    AssetFormat, Movement, Obligation, Statement, Trade, TradeLine, UnknownAsset,
     format::format_reference,
-    format_thirty_seconds, format_time, get_account_name,
+    format_thirty_seconds, format_time, get_account_name, list_line_assets,
     table::{
         Column::{Decimal, Integer, Text},
         Table,
@@ -24,6 +24,11 @@ fn format_optional(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 
+/// Returns each of `lines` with its number, or one `None` if there are none.
+fn number_lines(lines: &[TradeLine]) -> impl Iterator<Item = Option<(&TradeLine, u16)>> {
+    lines.iter().zip(1..).map(Some).chain(lines.is_empty().then_some(None))
+}
+
 /// Returns a row for each line of each trade of `account`. A trade whose lines are unknown has one row without amounts.
 pub fn create_blotter_table<'a>(
     account: &'a PublicKey,
@@ -31,7 +36,8 @@ pub fn create_blotter_table<'a>(
     market: &'a Market,
     order_ids: &'a OrderIds,
 ) -> Result<Table<'a>, UnknownAsset> {
-    let formats = AssetFormat::index_assets(market, trades.iter().flat_map(Trade::list_assets))?;
+    let formats =
+        AssetFormat::index_assets(market, trades.iter().flat_map(|trade| list_line_assets(&trade.lines)))?;
     let columns = [
         Text("order_id"),
         Integer("line"),
@@ -88,18 +94,75 @@ pub fn create_blotter_table<'a>(
             format_optional(priced.map(|(instrument, pricing)| instrument.format_accrued(pricing.accrued))),
             format_leg(&cash),
             format_optional(cash.as_ref().map(|(asset, _)| &asset.name)),
-            trade.mode.get_keyword().to_owned(),
+            if trade.is_netted { "netted" } else { trade.mode.get_keyword() }.to_owned(),
             trade.state.get_name().to_owned(),
             trade.accepted.height.to_string(),
             format_optional(trade.state.get_final_block().map(|block| block.height)),
             hex::encode(trade.nullifier.0),
         ]
     };
-    let rows = trades.iter().flat_map(move |trade| {
-        let lines = trade.lines.iter().zip(1..).map(Some).chain(trade.lines.is_empty().then_some(None));
-        lines.map(move |line| (trade, line))
-    });
+    let rows = trades.iter().flat_map(|trade| number_lines(&trade.lines).map(move |line| (trade, line)));
     Ok(Table::new(columns, rows.map(move |(trade, line)| create_row(trade, line))))
+}
+
+/// Returns a row for each line of each obligation. One whose lines are unknown has one row without amounts.
+pub fn create_obligation_table<'a>(
+    statement: &'a Statement,
+    market: &'a Market,
+    order_ids: &'a OrderIds,
+) -> Result<Table<'a>, UnknownAsset> {
+    let assets = statement.obligations.iter().flat_map(|obligation| list_line_assets(&obligation.lines));
+    let formats = AssetFormat::index_assets(market, assets)?;
+    let columns = [
+        Text("order_id"),
+        Integer("line"),
+        Text("reference"),
+        Text("settlement_date"),
+        Text("counterparty"),
+        Text("instrument"),
+        Text("side"),
+        Decimal("quantity"),
+        Decimal("net"),
+        Text("currency"),
+        Text("status"),
+        Integer("final_height"),
+        Text("nullifier"),
+    ];
+    let create_row = move |obligation: &Obligation, numbered_line: Option<(&TradeLine, u16)>| {
+        let (line, line_number) = numbered_line.unzip();
+        let [settlement_date, instrument, side, quantity, net, currency] =
+            line.map_or_else(Default::default, |line| {
+                let line = line.convert_to_listed(market);
+                let (traded, cash) = (&formats[&line.assets.traded_asset], &formats[&line.assets.cash_asset]);
+                let instrument = market.get_instrument_by_assets(&line.assets);
+                [
+                    line.settlement_date.to_string(),
+                    instrument.map_or(&*traded.name, |instrument| instrument.id.as_str()).to_owned(),
+                    line.get_side(obligation.party).get_keyword().to_owned(),
+                    traded.format_amount(line.quantity.into()),
+                    cash.format_amount(line.cash.into()),
+                    cash.name.clone(),
+                ]
+            });
+        [
+            order_ids.get(&obligation.nullifier).cloned().unwrap_or_default(),
+            format_optional(line_number),
+            format_reference(&obligation.nullifier, line_number),
+            settlement_date,
+            get_account_name(market, &obligation.counterparty),
+            instrument,
+            side,
+            quantity,
+            net,
+            currency,
+            obligation.state.get_name().to_owned(),
+            format_optional(obligation.state.get_final_block().map(|block| block.height)),
+            hex::encode(obligation.nullifier.0),
+        ]
+    };
+    let rows = (statement.obligations.iter())
+        .flat_map(|obligation| number_lines(&obligation.lines).map(move |line| (obligation, line)));
+    Ok(Table::new(columns, rows.map(move |(obligation, line)| create_row(obligation, line))))
 }
 
 /// Returns a row for each asset, in order of name.

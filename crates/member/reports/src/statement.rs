@@ -8,6 +8,8 @@ use vireo_market::{Date, Market, compute_principal, convert_price_to_rate, find_
 use vireo_protocol::{AssetId, Header, LineAssets, Mode, Nullifier, Party, Side, VenueId};
 use vireo_prover::LineAmounts;
 
+use crate::Obligation;
+
 /// The block in which something happened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockTime {
@@ -44,12 +46,17 @@ pub struct TradeLine {
 
 impl TradeLine {
     pub fn new(market: &Market, assets: LineAssets, amounts: &LineAmounts) -> Self {
+        Self::from_amounts(market, assets, amounts, false)
+    }
+
+    /// Like [`Self::new`], also for a netted trade.
+    pub fn from_amounts(market: &Market, assets: LineAssets, amounts: &LineAmounts, is_netted: bool) -> Self {
+        let find_accrued = if is_netted { Market::find_booked_accrued } else { Market::find_traded_accrued };
         let LineAmounts { quantity, price, cash, settlement_date } = *amounts;
         let compute_pricing = || {
             let instrument = market.get_instrument_by_assets(&assets)?;
             let principal = compute_principal(quantity, price).ok()?;
-            let accrued =
-                market.find_traded_accrued(instrument, quantity, settlement_date, principal, cash)?;
+            let accrued = find_accrued(market, instrument, quantity, settlement_date, principal, cash)?;
             Some(Pricing { price, principal, accrued })
         };
         Self { assets, quantity, cash, settlement_date, pricing: compute_pricing() }
@@ -87,6 +94,9 @@ pub enum TradeState {
     Defended,
     Settled(BlockTime),
     Rejected(BlockTime),
+    /// A netted trade whose obligation is open.
+    Booked,
+    Cancelled(BlockTime),
 }
 
 impl TradeState {
@@ -97,13 +107,15 @@ impl TradeState {
             Self::Defended => "defended",
             Self::Settled(_) => "settled",
             Self::Rejected(_) => "rejected",
+            Self::Booked => "booked",
+            Self::Cancelled(_) => "cancelled",
         }
     }
 
     pub fn get_final_block(self) -> Option<BlockTime> {
         match self {
-            Self::Settled(block) | Self::Rejected(block) => Some(block),
-            Self::Pending | Self::Challenged | Self::Defended => None,
+            Self::Settled(block) | Self::Rejected(block) | Self::Cancelled(block) => Some(block),
+            Self::Pending | Self::Challenged | Self::Defended | Self::Booked => None,
         }
     }
 }
@@ -116,17 +128,18 @@ pub struct Trade {
     pub counterparty: PublicKey,
     pub venue: VenueId,
     pub mode: Mode,
-    /// The block that accepted the claim, or settled the proven trade.
+    /// A checkpoint holds only claims as trades, which are never netted.
+    #[borsh(skip)]
+    pub is_netted: bool,
+    /// The block that accepted the claim, or settled or booked the proven trade.
     pub accepted: BlockTime,
     pub state: TradeState,
     /// Empty if the memo does not open the trade's commitments, which only a false claim causes.
     pub lines: Vec<TradeLine>,
 }
 
-impl Trade {
-    pub(crate) fn list_assets(&self) -> impl Iterator<Item = AssetId> {
-        self.lines.iter().flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset])
-    }
+pub(crate) fn list_line_assets(lines: &[TradeLine]) -> impl Iterator<Item = AssetId> {
+    lines.iter().flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,11 +209,11 @@ pub struct Holding {
     pub opening: u128,
     pub credits: u128,
     pub debits: u128,
-    /// Includes `outgoing`, since an escrowed leg belongs to its payer until the claim settles.
+    /// Includes `outgoing`, since an escrowed leg belongs to its payer until the claim or the netting set settles.
     pub closing: u128,
-    /// What pending claims hold in escrow at the closing height.
+    /// What pending claims and the account's tendered sets hold in escrow at the closing height.
     pub outgoing: u128,
-    /// What pending claims deliver if they settle.
+    /// What those claims and sets deliver if they settle.
     pub incoming: u128,
 }
 
@@ -219,14 +232,31 @@ pub struct Statement {
     pub opening: BlockTime,
     pub closing: BlockTime,
     pub holdings: BTreeMap<AssetId, Holding>,
-    /// The trades that became final in the period or are pending at its end, in order of acceptance.
+    /// The trades that became final or were booked in the period, or are pending claims at its end, in order of acceptance.
     pub trades: Vec<Trade>,
+    /// The obligations that ended in the period or are open at its end, in order of booking.
+    pub obligations: Vec<Obligation>,
     /// In ledger order. The movements of one trade or payment are adjacent.
     pub movements: Vec<Movement>,
     /// Of each cash movement of a payment, by its `nullifier` and `entry_number`.
     pub payment_labels: BTreeMap<(Nullifier, Option<u16>), PaymentLabels>,
     /// The number of notes that no holding includes, because their memos do not open them.
     pub unreadable_note_count: u64,
+}
+
+impl Statement {
+    /// Returns the nullifiers of the account's own orders among `trades` and `obligations`.
+    pub fn list_order_nullifiers(&self) -> Vec<Nullifier> {
+        // Each netted trade also has an obligation.
+        let trades =
+            self.trades.iter().filter(|trade| !trade.is_netted).map(|trade| (trade.party, trade.nullifier));
+        let obligations = self.obligations.iter().map(|obligation| (obligation.party, obligation.nullifier));
+        trades
+            .chain(obligations)
+            .filter(|(party, _)| *party == Party::Client)
+            .map(|(_, nullifier)| nullifier)
+            .collect()
+    }
 }
 
 impl_redacted_debug!(Pricing);

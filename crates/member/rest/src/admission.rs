@@ -1,4 +1,4 @@
-//! The middleware that authenticates a request, and charges its body and its response to its member's share.
+//! The middleware that authorizes a request, and charges its body and its response to its member's share.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,12 +10,16 @@ use axum::{
     response::Response,
 };
 use futures_util::TryStreamExt;
-use vireo_gateway::front_end::{ByteBudget, ConnectionSlot, InputMonitor, Reservation};
+use vireo_gateway::{
+    api::{Scope, Scopes},
+    front_end::{ByteBudget, ConnectionSlot, InputMonitor, Reservation},
+};
 use vireo_market::MemberId;
 
 use crate::{
+    access::Access,
     error::{Error, ErrorCode, Result},
-    extract::Caller,
+    extract::{Caller, get_bearer_token},
     service::Service,
 };
 
@@ -27,36 +31,66 @@ const UNCHARGED_BYTES: usize = 4 << 10;
 /// A request's body is charged this many times, since parsed JSON is larger than its text.
 const BODY_EXPANSION_FACTOR: usize = 8;
 
+/// Whether a route waits until the gateway has caught up, since an outdated market would refuse valid terms.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Availability {
+    AfterCatchUp,
+    Always,
+}
+
+/// The state of one route's middleware.
+#[derive(Clone)]
+pub(crate) struct RouteGuard {
+    pub service: Arc<Service>,
+    pub accepted_scopes: Scopes,
+    pub availability: Availability,
+}
+
 pub(crate) async fn admit_request(
-    State(service): State<Arc<Service>>,
+    State(RouteGuard { service, accepted_scopes, availability }): State<RouteGuard>,
     Extension(slot): Extension<Arc<ConnectionSlot>>,
     Extension(input): Extension<InputMonitor>,
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = Caller::authenticate(&service, request.headers(), input).await?;
-    let member = caller.get_member();
+    let mut access =
+        Access::authorize(&service, get_bearer_token(request.headers())?, accepted_scopes).await?;
+    let caller = Caller::new(&service, access.clone(), input);
+    let (member, is_write) = (caller.get_member(), !request.method().is_safe());
     slot.assign_member(&member);
-    let _permit = service.acquire_request_permit(&member)?;
+    // A stolen token must not be able to block the requests that stop it.
+    let is_protective =
+        is_write && accepted_scopes.allows(Scopes::from_list(&[Scope::Admin, Scope::KillSwitchOn]));
+    let _permit = (!is_protective).then(|| service.acquire_request_permit(&member)).transpose()?;
     request.extensions_mut().insert(caller);
-    run_within_budget(&service.budget, &member, request, next).await
-}
-
-/// Holds a request until the gateway has caught up, since an outdated market would refuse valid terms.
-pub(crate) async fn require_readiness(
-    State(service): State<Arc<Service>>,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
-    service.wait_until_ready().await?;
-    Ok(next.run(request).await)
+    let run_route = async |request| {
+        if availability == Availability::AfterCatchUp {
+            service.wait_until_ready().await?;
+        }
+        Ok(next.run(request).await)
+    };
+    let response = run_within_budget(&service.budget, &member, request, run_route);
+    // The core checks these again, and a user that revokes itself gets its response.
+    if is_write && accepted_scopes.allows(Scope::Admin) {
+        return response.await;
+    }
+    let response = tokio::select! {
+        biased;
+        error = access.wait_for_revocation() => Err(if is_write {
+            Error::new(ErrorCode::Unavailable, format!("the outcome is unknown, and {}", error.message))
+        } else {
+            error
+        }),
+        response = response => response,
+    }?;
+    Ok(response.map(|body| if body.size_hint().exact().is_none() { access.guard_body(body) } else { body }))
 }
 
 pub(crate) async fn run_within_budget(
     budget: &ByteBudget,
     member: &MemberId,
     request: Request,
-    next: Next,
+    run_route: impl AsyncFnOnce(Request) -> Result<Response>,
 ) -> Result<Response> {
     let (parts, body) = request.into_parts();
     let mut body_reservation = budget.reserve_bytes(member, 0)?;
@@ -66,9 +100,13 @@ pub(crate) async fn run_within_budget(
 
     // `overloaded` promises that the request had no effect.
     let error_code = if parts.method.is_safe() { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
-    let (parts, body) = next.run(Request::from_parts(parts, body.into())).await.into_parts();
+    let (parts, body) = run_route(Request::from_parts(parts, body.into())).await?.into_parts();
     drop(body_reservation);
-    let bytes = to_bytes(body, usize::MAX).await.expect("every response is in memory");
+    if body.size_hint().exact().is_none() {
+        // Its route has charged what the stream holds.
+        return Ok(Response::from_parts(parts, body));
+    }
+    let bytes = to_bytes(body, usize::MAX).await.expect("every other response is in memory");
     let _reservation = (budget.reserve_bytes(member, count_charged_bytes(bytes.len())))
         .map_err(|error| Error::new(error_code, error))?;
     Ok(Response::from_parts(parts, Bytes::from_owner(ChargedBytes { bytes, _reservation }).into()))

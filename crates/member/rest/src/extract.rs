@@ -1,6 +1,6 @@
 //! Extractors whose rejections are the API's own errors.
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc, time::Duration};
 
 use axum::{
     body::{Bytes, HttpBody},
@@ -8,37 +8,40 @@ use axum::{
     http::{HeaderMap, header, request::Parts},
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use vireo_gateway::front_end::{Identity, InputMonitor};
+use vireo_gateway::{
+    api::{GatewayClient, Scope},
+    front_end::{Identity, InputMonitor, SessionGuard},
+};
 use vireo_market::MemberId;
 
 use crate::{
+    access::Access,
     error::{Error, ErrorCode, Result},
     service::Service,
 };
 
-/// An authenticated request. It is the only way for a route to reach the [`Service`].
+/// An authorized request. It is the only way for a route to reach the [`Service`].
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub identity: Arc<Identity>,
     pub service: Arc<Service>,
+    pub access: Access,
     pub input: InputMonitor,
 }
 
 impl Caller {
-    pub async fn authenticate(
-        service: &Arc<Service>,
-        headers: &HeaderMap,
-        input: InputMonitor,
-    ) -> Result<Self> {
-        let token = get_bearer_token(headers)?;
-        if service.directory.borrow().credentials.is_awaiting_admission(token) {
-            service.wait_until_ready().await?;
-        }
-        let identity =
-            service.directory.borrow().credentials.authenticate(token).cloned().ok_or_else(|| {
-                Error::new(ErrorCode::Unauthenticated, "the token belongs to no member of this gateway")
-            })?;
-        Ok(Self { identity, service: service.clone(), input })
+    pub fn new(service: &Arc<Service>, access: Access, input: InputMonitor) -> Self {
+        Self { identity: access.principal.identity.clone(), service: service.clone(), access, input }
+    }
+
+    /// Returns a client whose calls the core checks against the user's scopes again, and audits under its id.
+    pub fn create_user_client(&self) -> GatewayClient {
+        self.client.clone().with_actor(self.access.principal.actor.clone())
+    }
+
+    /// Counts the member as connected while the result lives, if the user can answer its requests.
+    pub fn open_session(&self, grace_period: Duration) -> Option<SessionGuard> {
+        self.access.require_scopes(Scope::Quote).ok().map(|()| self.identity.open_session(grace_period))
     }
 
     pub fn get_member(&self) -> MemberId {

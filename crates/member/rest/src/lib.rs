@@ -4,6 +4,7 @@
 //! so idempotence, limits and durability are the core's. The OpenAPI document is generated from the route and
 //! model types, whose documentation comments are written for the API's users.
 
+mod access;
 mod admission;
 mod error;
 mod events;
@@ -13,6 +14,7 @@ mod issuer;
 mod model;
 mod routes;
 mod service;
+mod streaming;
 
 use std::{sync::Arc, time::Duration};
 
@@ -37,13 +39,15 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 
 /// Serves the API until the future is dropped.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
-    let FrontEnd { listener, client, directory, readiness, configuration, data_directory, .. } = front_end;
+    let FrontEnd { listener, client, directory, readiness, configuration, data_directory, session, .. } =
+        front_end;
     let router = routes::create_router(Arc::new(Service::new(
         client,
         directory,
         readiness,
         configuration,
         data_directory,
+        session,
     )))?;
     serve_router(listener, router).await
 }

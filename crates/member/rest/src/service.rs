@@ -10,6 +10,7 @@ use vireo_gateway::{
 };
 use vireo_market::{Market, MemberId};
 use vireo_protocol::Configuration;
+use vireo_replication::Session;
 
 use crate::{
     error::{Error, ErrorCode, Result},
@@ -28,6 +29,8 @@ const MAX_STREAMS_PER_MEMBER: usize = 256;
 const MAX_HISTORY_READS_PER_MEMBER: usize = 4;
 /// Bounds the threads that the reports of all members take from trading. Further jobs wait.
 const MAX_REPORT_JOBS: usize = 2;
+/// The memory of one member's statements, which is about 600,000 trades. Those of all members take under five times this.
+pub(crate) const MAX_STATEMENT_BYTES: usize = 512 << 20;
 
 #[derive(Clone)]
 struct Quota {
@@ -43,9 +46,11 @@ pub(crate) struct Service {
     readiness: Readiness,
     pub configuration: Arc<Configuration>,
     pub data_directory: PathBuf,
-    report_jobs: Semaphore,
+    session: Session,
+    pub report_jobs: Arc<Semaphore>,
     pub hub: Arc<Hub>,
     pub budget: ByteBudget,
+    pub statement_budget: ByteBudget,
     /// For each hosted member that has made a request.
     quotas: Mutex<HashMap<MemberId, Quota>>,
 }
@@ -63,6 +68,7 @@ impl Service {
         readiness: Readiness,
         configuration: Arc<Configuration>,
         data_directory: PathBuf,
+        session: Session,
     ) -> Self {
         let client = client.with_call_timeout(CALL_TIMEOUT);
         let hub = Arc::new(Hub::new(client.clone(), directory.clone(), readiness.clone()));
@@ -72,9 +78,11 @@ impl Service {
             readiness,
             configuration,
             data_directory,
-            report_jobs: Semaphore::new(MAX_REPORT_JOBS),
+            session,
+            report_jobs: Arc::new(Semaphore::new(MAX_REPORT_JOBS)),
             hub,
             budget: ByteBudget::default(),
+            statement_budget: ByteBudget::from_max_share(MAX_STATEMENT_BYTES),
             quotas: Mutex::default(),
         }
     }
@@ -121,6 +129,15 @@ impl Service {
     pub async fn run_report_job<T>(&self, job: impl FnOnce() -> T) -> T {
         let _permit = self.report_jobs.acquire().await;
         tokio::task::block_in_place(job)
+    }
+
+    /// Like [`Self::run_report_job`], once the data directory shows all that the core has written.
+    pub async fn read_data_directory<T>(&self, job: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.session
+            .wait_until_readable()
+            .await
+            .map_err(|error| Error::new(ErrorCode::Unavailable, error))?;
+        self.run_report_job(job).await
     }
 
     /// Returns once the gateway is complete at `min_height`, after which no read predates that block.

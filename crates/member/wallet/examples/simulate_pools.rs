@@ -1,354 +1,467 @@
-//! Drives the allocators of 3,000 clients and 40 dealers with skewed orders on a model of the network's timing.
+//! Drives every member's allocator with the orders of workload directories, on a model of the network's timing.
 //!
-//! Unless stated, a holding is 1.05 times its owner's obligations. It prints how long requests wait for notes, and how many
-//! inputs, splits and CPU that takes.
+//! It prints how long orders wait for notes, how many miss their best quote, and how many inputs, splits and CPU that
+//! takes. It ignores limits and accrued interest, and has no CPU limit.
 #![allow(clippy::print_stdout, reason = "it is no part of the product")]
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
+    path::Path,
     time::{Duration, Instant},
 };
 
-use rand::{
-    RngExt, SeedableRng,
-    distr::{Distribution, weighted::WeightedIndex},
-    rngs::ChaCha12Rng,
-};
-use vireo_market::{Asset, MemberRole};
+use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
+use vireo_market::MemberRole;
 use vireo_protocol::AssetId;
 use vireo_wallet::{Allocation, Allocator, GroupId, Need, NoteChange, split_deposit};
 
-const DEALER_COUNT: usize = 40;
-const CLIENT_COUNT: usize = 3_000;
-const BOND_COUNT: usize = 5_000;
-/// The base and the quote currency of each pair. Asset 0 is also the cash of every bond.
-const PAIRS: [(usize, usize); 8] = [(1, 0), (0, 2), (3, 0), (0, 4), (5, 0), (0, 6), (1, 3), (1, 2)];
-const CURRENCY_COUNT: usize = 7;
-/// Order sizes in thousands, with their weights.
-const SIZES: [(u64, u32); 10] = [
-    (10, 8),
-    (50, 12),
-    (100, 16),
-    (250, 14),
-    (500, 14),
-    (1_000, 18),
-    (2_000, 8),
-    (5_000, 6),
-    (10_000, 3),
-    (50_000, 1),
+/// The mean durations of an order's stages. Each varies by up to a third.
+#[derive(Clone, Copy)]
+struct Timing {
+    /// From the client's notes to the dealers' quotes.
+    request_ms: u64,
+    /// From the quotes, or from a shortfall, to the next award.
+    award_ms: u64,
+    /// From the dealer's notes to the certificate.
+    certificate_ms: u64,
+    /// From a certificate, or from the proof of a split, until the gateway has the receipt.
+    ledger_ms: u64,
+}
+
+const TIMINGS: [(&str, Timing); 3] = [
+    ("one site", Timing { request_ms: 55, award_ms: 45, certificate_ms: 60, ledger_ms: 130 }),
+    ("four sites", Timing { request_ms: 100, award_ms: 90, certificate_ms: 130, ledger_ms: 260 }),
+    ("overload", Timing { request_ms: 200, award_ms: 200, certificate_ms: 500, ledger_ms: 900 }),
 ];
-const MAX_THINK_MS: u64 = 50;
-/// From an award's funding until both parties have its certificate.
-const DECISION_MS: u64 = 130;
-/// From a certificate, or from the proof of a split, until the gateway has the receipt.
-const LEDGER_MS: u64 = 250;
+const BLOCK_INTERVAL_MS: u64 = 30;
+/// The time between two reports of certified trades to a dealer that sells out.
+const WIN_INTERVAL_MS: u64 = 25;
+const NO_TRADE_DELAY_MS: u64 = 600;
+const WINDOW_MS: u64 = 20_000;
+const LATENCY_OBJECTIVE_MS: u64 = 1_000;
 /// The number of a split's outputs that one thread proves in a second.
 const PROVED_OUTPUTS_PER_SECOND: u64 = 30_000;
-const WINDOW_MS: u64 = 20_000;
 
+type Legs = Vec<(AssetId, u64)>;
+
+struct Quote {
+    dealer: usize,
+    /// What the client and what the dealer delivers.
+    legs: [Legs; 2],
+    /// The client's cash, less the dealer's.
+    cost: f64,
+}
+
+#[derive(Default)]
 struct Order {
     time_ms: u64,
     client: usize,
+    is_claim: bool,
     /// Best first.
-    dealers: Vec<usize>,
-    /// What the client and what the dealer delivers.
-    assets: [usize; 2],
-    amount: u64,
+    quotes: Vec<Quote>,
+}
+
+struct Workload {
+    roles: Vec<MemberRole>,
+    /// Each member's opening notes of each asset.
+    deposits: Vec<(usize, AssetId, Vec<u64>)>,
+    orders: Vec<Order>,
+}
+
+fn read_rows(directory: &Path, name: &str) -> Vec<HashMap<String, String>> {
+    let text = std::fs::read_to_string(directory.join(name)).expect("the workload has the file");
+    let mut lines = text.lines().map(|line| line.split(',').map(str::to_owned));
+    let header = lines.next().expect("the file has a header");
+    lines.map(|values| header.clone().zip(values).collect()).collect()
+}
+
+fn parse_number(text: &str) -> f64 {
+    text.parse().expect("the field is a number")
+}
+
+fn create_asset_id(name: &str) -> AssetId {
+    AssetId(std::array::from_fn(|index| name.as_bytes().get(index).copied().unwrap_or(0)))
+}
+
+fn add_leg(legs: &mut Legs, asset: &str, major_amount: f64) {
+    let (asset, amount) = (create_asset_id(asset), (major_amount * 100.0) as u64);
+    match legs.iter_mut().find(|leg| leg.0 == asset) {
+        Some(leg) => leg.1 += amount,
+        None => legs.push((asset, amount)),
+    }
+}
+
+fn read_workload(directory: &Path) -> Workload {
+    let [members, instruments, holdings, lines, quotes] =
+        ["members.csv", "instruments.csv", "holdings.csv", "orders.csv", "quotes.csv"]
+            .map(|name| read_rows(directory, name));
+    let indexes: HashMap<_, _> = members.iter().map(|row| &row["member_id"]).zip(0..).collect();
+    let roles = Vec::from_iter(
+        members
+            .iter()
+            .map(|row| if row["role"] == "dealer" { MemberRole::Dealer } else { MemberRole::Client }),
+    );
+    let create_deposit = |row: &HashMap<String, String>| {
+        let (member, asset) = (indexes[&row["member_id"]], row["asset"].parse().expect("the asset is valid"));
+        let amounts = split_deposit(roles[member], &asset, (parse_number(&row["amount"]) * 100.0) as u64);
+        (member, create_asset_id(&row["asset"]), amounts)
+    };
+    let instruments: HashMap<_, _> = instruments.iter().map(|row| (&row["instrument_id"], row)).collect();
+    let lines: HashMap<_, _> = lines.iter().map(|row| ((&row["order_id"], &row["line"]), row)).collect();
+    let mut orders = BTreeMap::<_, Order>::new();
+    for row in &quotes {
+        let (line, dealer) = (lines[&(&row["order_id"], &row["line"])], indexes[&row["dealer_id"]]);
+        let order = orders.entry(&row["order_id"]).or_default();
+        (order.time_ms, order.client) = (parse_number(&line["time_ms"]) as u64, indexes[&line["client_id"]]);
+        order.is_claim = line["mode"] == "optimistic";
+        if order.quotes.iter().all(|quote| quote.dealer != dealer) {
+            order.quotes.push(Quote { dealer, legs: Default::default(), cost: 0.0 });
+        }
+        let quote = order.quotes.iter_mut().find(|quote| quote.dealer == dealer).expect("it was just added");
+        let (instrument, quantity) = (instruments[&line["instrument_id"]], parse_number(&line["quantity"]));
+        let (traded_asset, unit) = match instrument["kind"].as_str() {
+            "bond" => (&line["instrument_id"], 100.0),
+            _ => (&instrument["base_currency"], 1.0),
+        };
+        let (cash, is_buy) = (quantity * parse_number(&row["price"]) / unit, line["side"] == "buy");
+        add_leg(&mut quote.legs[usize::from(is_buy)], traded_asset, quantity);
+        add_leg(&mut quote.legs[usize::from(!is_buy)], &instrument["currency"], cash);
+        quote.cost += if is_buy { cash } else { -cash };
+    }
+    orders
+        .values_mut()
+        .for_each(|order| order.quotes.sort_by(|left, right| left.cost.total_cmp(&right.cost)));
+    let mut orders = Vec::from_iter(orders.into_values());
+    orders.sort_by_key(|order| order.time_ms);
+    Workload { deposits: holdings.iter().map(create_deposit).collect(), roles, orders }
+}
+
+/// Counts the orders that miss their best quote if each trades at its own time, and has its proceeds 1.1 s later.
+fn count_reference_misses(workload: &Workload) -> usize {
+    let mut balances: HashMap<_, u64> = workload
+        .deposits
+        .iter()
+        .map(|(member, asset, amounts)| ((*member, *asset), amounts.iter().sum()))
+        .collect();
+    let (mut credits, mut miss_count) = (BTreeMap::<u64, Vec<_>>::new(), 0);
+    for order in &workload.orders {
+        while let Some(entry) = credits.first_entry().filter(|entry| *entry.key() <= order.time_ms) {
+            entry.remove().into_iter().for_each(|(key, amount)| *balances.entry(key).or_default() += amount);
+        }
+        let list_debits = |quote: &Quote| {
+            let sides = [(order.client, quote.dealer), (quote.dealer, order.client)].into_iter();
+            let debits =
+                sides.zip(&quote.legs).flat_map(|(pair, legs)| legs.iter().map(move |leg| (pair, *leg)));
+            Vec::from_iter(debits)
+        };
+        let rank = order.quotes.iter().position(|quote| {
+            (list_debits(quote).into_iter())
+                .all(|((payer, _), (asset, amount))| balances.get(&(payer, asset)) >= Some(&amount))
+        });
+        miss_count += usize::from(rank != Some(0));
+        for ((payer, payee), (asset, amount)) in
+            rank.into_iter().flat_map(|rank| list_debits(&order.quotes[rank]))
+        {
+            *balances.entry((payer, asset)).or_default() -= amount;
+            let credit_ms = order.time_ms + 1_100 + if order.is_claim { WINDOW_MS } else { 0 };
+            credits.entry(credit_ms).or_default().push(((payee, asset), amount));
+        }
+    }
+    miss_count
 }
 
 enum Step {
     SubmitOrder(usize),
-    /// Awards the best quote from `rank` on.
-    AwardQuote {
-        order: usize,
-        rank: usize,
-    },
-    CertifyTrade {
-        order: usize,
-        dealer: usize,
-    },
-    ExecuteTrade {
-        order: usize,
-        dealer: usize,
-    },
-    AddProceeds {
-        member: usize,
-        asset: AssetId,
-        amount: u64,
-    },
-    ExecuteSplit {
-        member: usize,
-        asset: AssetId,
-        inputs: Vec<GroupId>,
-        amounts: Vec<u64>,
-    },
+    AnswerRequests(usize),
+    AwardQuote(usize),
+    CertifyTrade(usize),
+    ReportWin { dealer: usize, index: usize },
+    ExecuteTrade(usize),
+    FailOrder(usize),
+    AddProceeds { member: usize, asset: AssetId, amount: u64 },
+    ExecuteSplit { member: usize, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
 }
 
-#[derive(Default)]
-struct Model {
+#[derive(Clone, Default)]
+struct Progress {
+    /// The ranks of the quotes that may still win, best last.
+    ranks: Vec<usize>,
+    /// The client's and the dealer's.
+    inputs: [Vec<GroupId>; 2],
+    requested_ms: u64,
+    /// The time for which the client, and the awarded dealers, have waited for the allocator's answers.
+    waits_ms: [u64; 2],
+}
+
+struct Model<'a> {
+    workload: &'a Workload,
+    timing: Timing,
+    rng: ChaCha12Rng,
     now_ms: u64,
     steps: BTreeMap<(u64, u64), Step>,
     next_id: u64,
     allocators: Vec<Allocator<usize>>,
-    notes: HashMap<GroupId, u64>,
-    /// By member and order.
-    inputs: HashMap<(usize, usize), Vec<GroupId>>,
-    /// The time from each order to its trade, less the time that it takes without waiting for notes.
-    delays_ms: Vec<u64>,
+    /// The members whose allocators have changed.
+    due_members: Vec<usize>,
+    notes: HashMap<GroupId, (AssetId, u64)>,
+    progress: Vec<Progress>,
+    /// The pairs of a client and a dealer that have traded.
+    trusted_pairs: HashSet<[usize; 2]>,
+    report: Report,
+}
+
+#[derive(Default)]
+struct Report {
+    /// For each trade: its latency, the client's wait and the dealers' wait.
+    durations_ms: [Vec<u64>; 3],
+    best_count: usize,
     input_count: usize,
     split_count: usize,
     split_output_count: usize,
-    shortfall_count: usize,
-    unfunded_count: usize,
-    /// The time in the allocator of the first dealer, which is the busiest.
-    allocator_time: Duration,
+    /// By member.
+    allocator_times: HashMap<usize, Duration>,
 }
 
-fn create_asset_id(asset: usize) -> AssetId {
-    AssetId((asset as u128).to_le_bytes())
-}
-
-fn create_zipf(count: usize) -> WeightedIndex<f64> {
-    WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64)).expect("the weights are positive")
-}
-
-/// `hot_share` of the orders ask the first dealer and go to it, besides those that do so by chance.
-fn generate_orders(
-    order_count: usize,
-    duration_ms: u64,
-    client_count: usize,
-    min_dealer_count: usize,
-    hot_share: f64,
-) -> Vec<Order> {
-    let mut rng = ChaCha12Rng::seed_from_u64(1);
-    let [clients, dealers, bonds, pairs] =
-        [client_count, DEALER_COUNT, BOND_COUNT, PAIRS.len()].map(create_zipf);
-    let sizes = WeightedIndex::new(SIZES.map(|(_, weight)| weight)).expect("the weights are positive");
-    let create_order = |_| {
-        let (traded, cash) = if rng.random_bool(0.15) {
-            PAIRS[pairs.sample(&mut rng)]
-        } else {
-            (CURRENCY_COUNT + bonds.sample(&mut rng), 0)
-        };
-        let mut named_dealers = Vec::from_iter(rng.random_bool(hot_share).then_some(0));
-        let dealer_count = rng.random_range(min_dealer_count..=5);
-        while named_dealers.len() < dealer_count {
-            let dealer = dealers.sample(&mut rng);
-            named_dealers.extend((!named_dealers.contains(&dealer)).then_some(dealer));
-        }
-        let size = SIZES[sizes.sample(&mut rng)].0 * 100_000;
-        Order {
-            time_ms: rng.random_range(0..duration_ms),
-            client: DEALER_COUNT + clients.sample(&mut rng),
-            dealers: named_dealers,
-            assets: if rng.random() { [cash, traded] } else { [traded, cash] },
-            amount: rng.random_range(size / 2..=size),
-        }
-    };
-    (0..order_count).map(create_order).collect()
-}
-
-impl Model {
-    fn schedule_step(&mut self, delay_ms: u64, step: Step) {
+impl<'a> Model<'a> {
+    fn schedule_step(&mut self, time_ms: u64, step: Step) {
         self.next_id += 1;
-        self.steps.insert((self.now_ms + delay_ms, self.next_id), step);
+        self.steps.insert((time_ms, self.next_id), step);
+    }
+
+    fn draw_time_ms(&mut self, mean_ms: u64) -> u64 {
+        self.now_ms + self.rng.random_range(2 * mean_ms / 3..=4 * mean_ms / 3)
+    }
+
+    fn draw_block_time_ms(&mut self, mean_ms: u64) -> u64 {
+        self.draw_time_ms(mean_ms - BLOCK_INTERVAL_MS / 2).next_multiple_of(BLOCK_INTERVAL_MS)
     }
 
     fn call_allocator<T>(&mut self, member: usize, call: impl FnOnce(&mut Allocator<usize>) -> T) -> T {
-        let start = (member == 0).then(Instant::now);
+        let start = Instant::now();
         let result = call(&mut self.allocators[member]);
-        self.allocator_time += start.map_or(Duration::ZERO, |start| start.elapsed());
+        *self.report.allocator_times.entry(member).or_default() += start.elapsed();
+        self.due_members.push(member);
         result
     }
 
-    fn replace_notes(&mut self, member: usize, asset: AssetId, inputs: &[GroupId], amounts: &[u64]) {
-        let mut changes: Vec<_> = inputs.iter().map(|&group| NoteChange::Removed { asset, group }).collect();
-        inputs.iter().for_each(|group| _ = self.notes.remove(group).expect("a note is spent only once"));
-        for &amount in amounts {
+    fn replace_notes(
+        &mut self,
+        member: usize,
+        inputs: &[GroupId],
+        outputs: impl Iterator<Item = (AssetId, u64)>,
+    ) {
+        let mut changes = Vec::from_iter(inputs.iter().map(|&group| {
+            let (asset, _) = self.notes.remove(&group).expect("a note is spent only once");
+            NoteChange::Removed { asset, group }
+        }));
+        for (asset, amount) in outputs {
             self.next_id += 1;
-            let group = self.next_id.into();
-            self.notes.insert(group, amount);
-            changes.push(NoteChange::Added { asset, group, amount });
+            self.notes.insert(self.next_id.into(), (asset, amount));
+            changes.push(NoteChange::Added { asset, group: self.next_id.into(), amount });
         }
         self.call_allocator(member, |allocator| allocator.apply_changes(changes));
     }
 
-    /// Returns whether the request has started.
-    fn request_notes(&mut self, orders: &[Order], member: usize, index: usize) -> bool {
-        let asset = create_asset_id(orders[index].assets[usize::from(member < DEALER_COUNT)]);
-        let needs = [Need::new(asset, orders[index].amount)];
-        self.call_allocator(member, |allocator| allocator.request(index, &needs)).is_ok()
+    fn get_awarded_quote(&self, index: usize) -> Option<&'a Quote> {
+        self.progress[index].ranks.last().map(|rank| &self.workload.orders[index].quotes[*rank])
     }
 
-    fn execute_trade(&mut self, order: &Order, index: usize, parties: [usize; 2]) {
-        self.delays_ms.push(self.now_ms - order.time_ms - MAX_THINK_MS - DECISION_MS - LEDGER_MS);
-        for side in 0..2 {
-            let (asset, amount) = (create_asset_id(order.assets[side]), order.amount);
-            let inputs = self.inputs.remove(&(parties[side], index)).expect("both parties have notes");
-            let input_total: u64 = inputs.iter().map(|group| self.notes[group]).sum();
-            self.replace_notes(parties[side], asset, &inputs, &[input_total - amount]);
-            self.input_count += inputs.len();
-            self.schedule_step(WINDOW_MS, Step::AddProceeds { member: parties[1 - side], asset, amount });
+    fn request_notes(&mut self, member: usize, index: usize, legs: &Legs) {
+        let needs = Vec::from_iter(legs.iter().map(|&(asset, amount)| Need::new(asset, amount)));
+        self.progress[index].requested_ms = self.now_ms;
+        let is_award = member != self.workload.orders[index].client;
+        let request = if is_award { Allocator::request_for_award } else { Allocator::request };
+        if self.call_allocator(member, |allocator| request(allocator, index, &needs)).is_err() {
+            self.handle_answer(member, index, None);
         }
     }
 
-    /// Returns the members whose allocators may have changed.
-    fn run_step(&mut self, orders: &[Order], step: Step) -> Vec<usize> {
+    /// Handles an allocator's answer, which has no `inputs` if the funds are insufficient.
+    fn handle_answer(&mut self, member: usize, index: usize, inputs: Option<Vec<GroupId>>) {
+        let (progress, side) =
+            (&mut self.progress[index], usize::from(member != self.workload.orders[index].client));
+        progress.waits_ms[side] += self.now_ms - progress.requested_ms;
+        let (delay_ms, step) = match (side, inputs.map(|inputs| progress.inputs[side] = inputs)) {
+            (0, None) => return,
+            (0, Some(())) => (self.timing.request_ms, Step::AnswerRequests(index)),
+            (_, None) => {
+                progress.ranks.pop();
+                (self.timing.award_ms, Step::AwardQuote(index))
+            }
+            (_, Some(())) => (self.timing.certificate_ms, Step::CertifyTrade(index)),
+        };
+        let time_ms = self.draw_time_ms(delay_ms);
+        self.schedule_step(time_ms, step);
+    }
+
+    fn execute_trade(&mut self, index: usize) {
+        let (order, quote) =
+            (&self.workload.orders[index], self.get_awarded_quote(index).expect("it has won"));
+        let (parties, progress) = ([order.client, quote.dealer], std::mem::take(&mut self.progress[index]));
+        let durations_ms = [self.now_ms - order.time_ms, progress.waits_ms[0], progress.waits_ms[1]];
+        self.report.durations_ms.iter_mut().zip(durations_ms).for_each(|(list, value)| list.push(value));
+        self.report.best_count += usize::from(progress.ranks.last() == Some(&0));
+        self.trusted_pairs.insert(parties);
+        for (side, inputs) in progress.inputs.iter().enumerate() {
+            let changes = Vec::from_iter(quote.legs[side].iter().map(|&(asset, amount)| {
+                let notes = inputs.iter().map(|group| self.notes[group]).filter(|note| note.0 == asset);
+                (asset, notes.map(|note| note.1).sum::<u64>() - amount)
+            }));
+            self.replace_notes(parties[side], inputs, changes.into_iter());
+            self.report.input_count += inputs.len();
+            for &(asset, amount) in &quote.legs[side] {
+                let time_ms = self.now_ms + if order.is_claim { WINDOW_MS } else { 0 };
+                self.schedule_step(time_ms, Step::AddProceeds { member: parties[1 - side], asset, amount });
+            }
+        }
+    }
+
+    fn run_step(&mut self, step: Step) {
+        let orders = &self.workload.orders;
         match step {
-            Step::SubmitOrder(order) => {
-                self.unfunded_count += usize::from(!self.request_notes(orders, orders[order].client, order));
-                vec![orders[order].client]
-            }
-            Step::AwardQuote { order, rank } => {
-                let Order { client, dealers, .. } = &orders[order];
-                let winner =
-                    dealers[rank..].iter().find(|dealer| self.request_notes(orders, **dealer, order));
-                if winner.is_none() {
-                    self.unfunded_count += 1;
-                    self.allocators[*client].release(order);
+            Step::SubmitOrder(index) => {
+                // The client reserves its legs at the highest of the prices.
+                let mut legs = orders[index].quotes[0].legs[0].clone();
+                for quote in &orders[index].quotes {
+                    legs.iter_mut().zip(&quote.legs[0]).for_each(|(leg, other)| leg.1 = leg.1.max(other.1));
                 }
-                vec![*winner.unwrap_or(client)]
+                self.request_notes(orders[index].client, index, &legs);
             }
-            Step::CertifyTrade { order, dealer } => {
-                self.schedule_step(LEDGER_MS, Step::ExecuteTrade { order, dealer });
-                self.call_allocator(dealer, |allocator| allocator.record_certificate(order));
-                vec![dealer]
+            Step::AnswerRequests(index) => {
+                let is_funded = |rank: &usize| {
+                    let Quote { dealer, legs, .. } = &orders[index].quotes[*rank];
+                    let allocator = &self.allocators[*dealer];
+                    legs[1]
+                        .iter()
+                        .all(|(asset, amount)| allocator.get_uncertified_total(asset) >= (*amount).into())
+                };
+                self.progress[index].ranks =
+                    (0..orders[index].quotes.len()).rev().filter(is_funded).collect();
+                let time_ms = self.draw_time_ms(self.timing.award_ms);
+                self.schedule_step(time_ms, Step::AwardQuote(index));
             }
-            Step::ExecuteTrade { order, dealer } => {
-                let parties = [orders[order].client, dealer];
-                self.execute_trade(&orders[order], order, parties);
-                parties.into()
+            Step::AwardQuote(index) => match self.get_awarded_quote(index) {
+                Some(quote) => self.request_notes(quote.dealer, index, &quote.legs[1]),
+                None => self.schedule_step(self.now_ms + NO_TRADE_DELAY_MS, Step::FailOrder(index)),
+            },
+            Step::CertifyTrade(index) => {
+                let dealer = self.get_awarded_quote(index).expect("it has won").dealer;
+                if self.trusted_pairs.contains(&[orders[index].client, dealer]) {
+                    let time_ms = self.now_ms.next_multiple_of(WIN_INTERVAL_MS);
+                    self.schedule_step(time_ms, Step::ReportWin { dealer, index });
+                }
+                let time_ms = self.draw_block_time_ms(self.timing.ledger_ms);
+                self.schedule_step(time_ms, Step::ExecuteTrade(index));
+            }
+            Step::ReportWin { dealer, index } => {
+                self.call_allocator(dealer, |allocator| allocator.record_certificate(index))
+            }
+            Step::ExecuteTrade(index) => self.execute_trade(index),
+            Step::FailOrder(index) => {
+                self.call_allocator(orders[index].client, |allocator| allocator.release(index))
             }
             Step::AddProceeds { member, asset, amount } => {
-                self.replace_notes(member, asset, &[], &[amount]);
-                vec![member]
+                self.replace_notes(member, &[], [(asset, amount)].into_iter())
             }
             Step::ExecuteSplit { member, asset, inputs, amounts } => {
-                self.replace_notes(member, asset, &inputs, &amounts);
-                vec![member]
+                self.replace_notes(member, &inputs, amounts.into_iter().map(|amount| (asset, amount)))
             }
         }
     }
 
-    fn advance_allocator(&mut self, orders: &[Order], member: usize) {
-        let is_dealer = member < DEALER_COUNT;
-        for allocation in self.call_allocator(member, Allocator::advance) {
-            match allocation {
-                Allocation::Granted { holder: order, inputs } => {
-                    self.inputs.insert((member, order), inputs);
-                    if is_dealer {
-                        self.schedule_step(DECISION_MS, Step::CertifyTrade { order, dealer: member });
-                    } else {
-                        self.schedule_step(MAX_THINK_MS, Step::AwardQuote { order, rank: 0 });
+    fn advance_allocators(&mut self) {
+        let mut members = std::mem::take(&mut self.due_members);
+        members.sort_unstable();
+        members.dedup();
+        for member in members {
+            for allocation in self.call_allocator(member, Allocator::advance) {
+                match allocation {
+                    Allocation::Granted { holder, inputs } => {
+                        self.handle_answer(member, holder, Some(inputs))
                     }
-                }
-                Allocation::Insufficient { holder: order } if is_dealer => {
-                    self.shortfall_count += 1;
-                    let rank =
-                        orders[order].dealers.iter().take_while(|dealer| **dealer != member).count() + 1;
-                    self.schedule_step(0, Step::AwardQuote { order, rank });
-                }
-                Allocation::Insufficient { .. } => self.unfunded_count += 1,
-                Allocation::Split { asset, inputs, amounts, .. } => {
-                    self.split_count += 1;
-                    self.split_output_count += amounts.len();
-                    let delay_ms = LEDGER_MS + 1_000 * amounts.len() as u64 / PROVED_OUTPUTS_PER_SECOND;
-                    self.schedule_step(delay_ms, Step::ExecuteSplit { member, asset, inputs, amounts });
+                    Allocation::Insufficient { holder } => self.handle_answer(member, holder, None),
+                    Allocation::Split { asset, inputs, amounts, .. } => {
+                        self.report.split_count += 1;
+                        self.report.split_output_count += amounts.len();
+                        let proof_ms = 1_000 * amounts.len() as u64 / PROVED_OUTPUTS_PER_SECOND;
+                        let time_ms = self.draw_block_time_ms(self.timing.ledger_ms + proof_ms);
+                        self.schedule_step(time_ms, Step::ExecuteSplit { member, asset, inputs, amounts });
+                    }
                 }
             }
         }
+        self.due_members.clear();
     }
 }
 
-/// Members from `first_unsplit_member` on get each holding as one note. The first dealer holds `dealer_percent` of its
-/// obligations.
-fn run_scenario(name: &str, orders: &[Order], first_unsplit_member: usize, dealer_percent: u64) {
-    let mut model = Model::default();
-    model.allocators.resize_with(DEALER_COUNT + CLIENT_COUNT, Allocator::default);
-    let mut obligations = BTreeMap::<_, u64>::new();
-    for (index, order) in orders.iter().enumerate() {
-        let dealer_holdings = order.dealers.iter().map(|dealer| (*dealer, order.assets[1]));
-        for holding in dealer_holdings.chain([(order.client, order.assets[0])]) {
-            *obligations.entry(holding).or_default() += order.amount;
-        }
+fn run_model(workload: &Workload, timing: Timing) -> Report {
+    let (steps, due_members, notes, trusted_pairs, report) = Default::default();
+    let mut model = Model {
+        workload,
+        timing,
+        rng: ChaCha12Rng::seed_from_u64(1),
+        now_ms: 0,
+        steps,
+        next_id: 0,
+        allocators: workload.roles.iter().map(|_| Allocator::default()).collect(),
+        due_members,
+        notes,
+        progress: vec![Progress::default(); workload.orders.len()],
+        trusted_pairs,
+        report,
+    };
+    for (member, asset, amounts) in &workload.deposits {
+        model.replace_notes(*member, &[], amounts.iter().map(|amount| (*asset, *amount)));
+    }
+    model.advance_allocators();
+    model.report = Report::default();
+    for (index, order) in workload.orders.iter().enumerate() {
         model.schedule_step(order.time_ms, Step::SubmitOrder(index));
     }
-    let [currency, bond] =
-        ["USD", "US91282CLF67"].map(|name| name.parse::<Asset>().expect("the name is valid"));
-    for (&(member, asset), obligation) in &obligations {
-        let role = if member < DEALER_COUNT { MemberRole::Dealer } else { MemberRole::Client };
-        let percent = if member == 0 { dealer_percent } else { 105 };
-        let (kind, holding) =
-            (if asset < CURRENCY_COUNT { &currency } else { &bond }, obligation.div_ceil(100) * percent);
-        let amounts =
-            if member < first_unsplit_member { split_deposit(role, kind, holding) } else { vec![holding] };
-        model.replace_notes(member, create_asset_id(asset), &[], &amounts);
-    }
-    let opening_note_count = model.notes.len();
-    model.allocator_time = Duration::ZERO;
     while let Some(((time_ms, _), step)) = model.steps.pop_first() {
         model.now_ms = time_ms;
-        model.run_step(orders, step).into_iter().for_each(|member| model.advance_allocator(orders, member));
+        model.run_step(step);
+        if model.steps.first_key_value().is_none_or(|((next_ms, _), _)| *next_ms > time_ms) {
+            model.advance_allocators();
+        }
     }
-    model.delays_ms.sort_unstable();
-    let trade_count = model.delays_ms.len();
-    let [p50, p99, p999, max] =
-        [500, 990, 999, 1000].map(|rank| model.delays_ms[(trade_count - 1) * rank / 1000]);
-    println!(
-        "| {name} | {} | {p50} / {p99} / {p999} / {max} | {:.2} | {} / {} | {} / {} | {:.2} / {:.2} | {:.2} |",
-        orders.len(),
-        model.input_count as f64 / trade_count as f64,
-        model.split_count,
-        model.split_output_count,
-        model.shortfall_count,
-        model.unfunded_count,
-        opening_note_count as f64 / obligations.len() as f64,
-        model.notes.len() as f64 / obligations.len() as f64,
-        model.allocator_time.as_secs_f64() * 1e6 / orders.len() as f64,
-    );
+    model.report
+}
+
+fn format_report(mut report: Report, order_count: usize) -> String {
+    let trade_count = report.durations_ms[0].len();
+    let late_count =
+        report.durations_ms[0].iter().filter(|latency_ms| **latency_ms > LATENCY_OBJECTIVE_MS).count();
+    let [latency, client_wait, dealer_wait] = report.durations_ms.each_mut().map(|durations_ms| {
+        durations_ms.sort_unstable();
+        [900, 990, 999, 1_000]
+            .map(|rank| durations_ms[(trade_count - 1) * rank / 1_000].to_string())
+            .join("/")
+    });
+    let compute_mean = |count: usize| count as f64 / trade_count as f64;
+    let max_time = report.allocator_times.into_values().max().unwrap_or_default();
+    format!(
+        "{:.3}% | {latency} | {client_wait} | {dealer_wait} | {:.4} | {:.2} | {:.3} / {:.2} | {:.1}",
+        100.0 * compute_mean(late_count),
+        1.0 - report.best_count as f64 / order_count as f64,
+        compute_mean(report.input_count),
+        compute_mean(report.split_count),
+        compute_mean(report.split_output_count),
+        max_time.as_secs_f64() * 1e6 / order_count as f64,
+    )
 }
 
 fn main() {
     println!(
-        "| scenario | orders | wait ms p50 / p99 / p99.9 / max | inputs a trade | splits / outputs \
-         | shortfalls / unfunded | notes a holding, start / end | first dealer's µs an order |"
+        "| workload (reference miss share) | timing | late | latency ms p90/p99/p99.9/max | client's wait | dealers' wait \
+         | miss share | inputs a trade | splits / outputs a trade | busiest allocator's µs an order |"
     );
-    let create_flow = |rate: usize, seconds: usize, min_dealer_count, hot_share| {
-        generate_orders(rate * seconds, 1_000 * seconds as u64, CLIENT_COUNT, min_dealer_count, hot_share)
-    };
-    // The hot dealer is asked only when it wins, so its obligations are what it delivers.
-    let create_hot_flow = || {
-        create_flow(2_500, 60, 1, 0.55).into_iter().map(|mut order| {
-            let winner = order.dealers[0];
-            order.dealers.retain(|dealer| *dealer != 0 || winner == 0);
-            order
-        })
-    };
-    let sales = create_hot_flow().map(|order| Order { assets: [0, CURRENCY_COUNT], ..order });
-    let flows = [
-        ("2,500/s, 60 s", create_flow(2_500, 60, 1, 0.0), 105),
-        ("10,000/s, 20 s, 3 to 5 quotes", create_flow(10_000, 20, 3, 0.0), 105),
-        ("2,500/s, 60 s, one dealer wins 65%", create_hot_flow().collect(), 105),
-        ("the same, and dealers only sell one bond", sales.collect(), 105),
-        ("2,500/s, 60 s, the best dealer on 80% sells out", create_flow(2_500, 60, 3, 0.8), 7),
-    ];
-    for (name, orders, dealer_percent) in &flows {
-        run_scenario(name, orders, usize::MAX, *dealer_percent);
-    }
-    for (order_count, duration_ms) in [(200, 1), (200, 100), (200, 1_000), (1_000, 200)] {
-        let name = format!("{order_count} orders in {duration_ms} ms from one note");
-        let orders: Vec<_> = (generate_orders(order_count, duration_ms, 1, 1, 0.0).into_iter())
-            .map(|order| Order { assets: [0, CURRENCY_COUNT], ..order })
-            .collect();
-        run_scenario(&name, &orders, DEALER_COUNT, 105);
-    }
-    for (name, assets) in [("buys", [0, CURRENCY_COUNT]), ("sales", [CURRENCY_COUNT, 0])] {
-        let orders = generate_orders(600, 200, 1, 3, 0.0).into_iter().map(|order| Order { assets, ..order });
-        run_scenario(
-            &format!("600 {name} in 200 ms from one deposit"),
-            &Vec::from_iter(orders),
-            usize::MAX,
-            105,
-        );
+    for directory in std::env::args().skip(1) {
+        let workload = read_workload(directory.as_ref());
+        let reference_share = count_reference_misses(&workload) as f64 / workload.orders.len() as f64;
+        for (name, timing) in TIMINGS {
+            let cells = format_report(run_model(&workload, timing), workload.orders.len());
+            println!("| {directory} ({reference_share:.4}) | {name} | {cells} |");
+        }
     }
 }

@@ -19,6 +19,12 @@ use crate::{
     pool::{NotePool, Owner, PoolOutcome, Ticket, Waiter},
 };
 
+/// An uncovered award leaves this multiple of its amount, of the proceeds that have followed it, to other requests.
+///
+/// Proceeds arrive a block at a time. Without it, the large awards that wait for a block take all of its proceeds, and
+/// each costs many small awards their trades. See `journal/sellout.md`.
+const AWARD_PROCEEDS_MULTIPLE: u64 = 15;
+
 /// What a request needs of one asset.
 #[derive(Clone, Copy)]
 pub struct Need {
@@ -84,6 +90,8 @@ struct Request {
     ticket: Ticket,
     state: RequestState,
     parts: Vec<Part>,
+    /// [`AWARD_PROCEEDS_MULTIPLE`] for an award, and otherwise 0.
+    proceeds_multiple: u64,
 }
 
 impl Request {
@@ -134,7 +142,11 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         for holder in holders {
             // A request that had notes of only some of its assets starts again.
             if let Some(request) = self.remove_request(holder).filter(|request| !request.has_inputs()) {
-                self.insert_request(holder, request.parts.iter().map(|part| part.need));
+                self.insert_request(
+                    holder,
+                    request.parts.iter().map(|part| part.need),
+                    request.proceeds_multiple,
+                );
             }
         }
     }
@@ -166,12 +178,28 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     ///
     /// `needs` must be non-empty, with distinct assets. After an error, `holder` has nothing.
     pub fn request(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
+        self.start_request(holder, needs, 0)
+    }
+
+    /// Is [`Allocator::request`] for an award, whose order has other quotes if it is insufficient.
+    ///
+    /// While it is uncovered and an earlier request remains, it takes later proceeds only if it is small beside them.
+    pub fn request_for_award(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
+        self.start_request(holder, needs, AWARD_PROCEEDS_MULTIPLE)
+    }
+
+    fn start_request(
+        &mut self,
+        holder: H,
+        needs: &[Need],
+        proceeds_multiple: u64,
+    ) -> Result<(), InsufficientFunds> {
         self.release(holder);
         // An authorization needs an input of each asset that it delivers, even for an amount of zero.
         if needs.iter().any(|need| self.get_uncertified_total(&need.asset) < need.minimum.max(1).into()) {
             return Err(InsufficientFunds);
         }
-        self.insert_request(holder, needs.iter().copied());
+        self.insert_request(holder, needs.iter().copied(), proceeds_multiple);
         Ok(())
     }
 
@@ -189,7 +217,8 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                 .then_some(Part { need: *need, credited_total: 0, committed_amount, inputs })
         };
         let Some(parts) = needs.iter().map(find_part).collect() else { return false };
-        let request = Request { ticket: self.take_ticket(), state: RequestState::Granted, parts };
+        let request =
+            Request { ticket: self.take_ticket(), state: RequestState::Granted, parts, proceeds_multiple: 0 };
         if request.list_inputs().len() != inputs.len() {
             return false;
         }
@@ -214,6 +243,21 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.requests.get(&holder).filter(|request| request.has_inputs()).map(Request::list_inputs)
     }
 
+    /// Adds the smallest surplus notes of its assets to those of the granted `holder`, and returns them.
+    ///
+    /// It adds [`MAX_INPUT_NOTES`] at most. A holder that creates many notes for each input thus keeps their count bounded.
+    pub fn add_surplus_notes(&mut self, holder: H) -> Vec<GroupId> {
+        let mut added_inputs = Vec::new();
+        let request = self.requests.get_mut(&holder).filter(|request| request.has_inputs());
+        for part in request.into_iter().flat_map(|request| &mut request.parts) {
+            let pool = self.pools.entry(part.need.asset).or_default();
+            let inputs = pool.hold_surplus_notes(holder, MAX_INPUT_NOTES - added_inputs.len());
+            part.inputs.extend(&inputs);
+            added_inputs.extend(inputs);
+        }
+        added_inputs
+    }
+
     /// Records that a trade on the notes of the granted `holder` has a verified certificate.
     ///
     /// Its minimums then count as spent, which can make other requests insufficient before the ledger's event does.
@@ -226,33 +270,24 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.replace_state(holder, RequestState::Certified, RequestState::Granted);
     }
 
-    /// Returns whether a request for `asset` is uncovered, so that a certificate may make it insufficient.
-    pub fn has_uncovered_request(&self, asset: &AssetId) -> bool {
-        self.pools.get(asset).is_some_and(|pool| !pool.uncovered_holders.is_empty())
-    }
-
     /// Returns the holders in the state [`RequestState::Granted`] that have notes of `asset`, oldest first.
     pub fn list_uncertified_holders(&self, asset: &AssetId) -> impl Iterator<Item = H> {
         let holders = self.pools.get(asset).into_iter().flat_map(|pool| pool.list_committed_holders());
         holders.filter(|holder| self.get_state(*holder) == Some(RequestState::Granted))
     }
 
-    /// Returns the uncertified holders of each asset for which `holder` waits. One with several of them is repeated.
-    ///
-    /// To preempt one, release it: its notes go to the first request in the queue.
-    pub fn list_blocking_holders(&self, holder: H) -> Vec<H> {
-        let Some(request) = self.requests.get(&holder) else { return Vec::new() };
-        let is_awaited = |part: &&Part| match request.state {
-            RequestState::Uncovered => !self.pools[&part.need.asset].is_covered(&part.need),
-            _ => part.inputs.is_empty(),
-        };
-        let parts = request.parts.iter().filter(is_awaited);
-        parts.flat_map(|part| self.list_uncertified_holders(&part.need.asset)).collect()
-    }
-
     /// Ends the request or the reservation of `holder`, if it has one.
     pub fn release(&mut self, holder: H) {
         self.remove_request(holder);
+    }
+
+    /// Sets whether submissions that the allocator does not know may be about to spend the account's present notes.
+    ///
+    /// No request is granted such a note: a split replaces it first, or else the ledger shows it as spent.
+    pub fn set_notes_suspect(&mut self, is_suspect: bool) {
+        for asset in Vec::from_iter(self.pools.keys().copied()) {
+            self.update_pool(asset).notes.set_suspect(is_suspect);
+        }
     }
 
     /// Frees the inputs of a split that the ledger can no longer execute. It does nothing after the split's event.
@@ -282,7 +317,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.pools.entry(asset).or_default()
     }
 
-    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>) {
+    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>, proceeds_multiple: u64) {
         let ticket = self.take_ticket();
         let create_part = |need: Need| {
             let (pool, minimum) = (self.update_pool(need.asset), need.minimum.max(1));
@@ -291,7 +326,8 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
             Part { need, credited_total: pool.get_credited_total(), committed_amount: 0, inputs: Vec::new() }
         };
         let parts = needs.map(create_part).collect();
-        self.requests.insert(holder, Request { ticket, state: RequestState::Uncovered, parts });
+        self.requests
+            .insert(holder, Request { ticket, state: RequestState::Uncovered, parts, proceeds_multiple });
     }
 
     fn remove_request(&mut self, holder: H) -> Option<Request> {
@@ -314,30 +350,29 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         request.state = new_state;
         for Part { need, .. } in &request.parts {
             self.changed_assets.insert(need.asset);
-            let certified_total = &mut self.pools.entry(need.asset).or_default().certified_total;
-            match new_state {
-                RequestState::Certified => *certified_total += u128::from(need.minimum),
-                _ => *certified_total -= u128::from(need.minimum),
-            }
+            let pool = self.pools.entry(need.asset).or_default();
+            pool.set_certified(need.minimum, new_state == RequestState::Certified);
         }
     }
 
     /// Queues or ends the uncovered requests for `asset` that can be, oldest first.
     fn admit_requests(&mut self, asset: AssetId, allocations: &mut Vec<Allocation<H>>) {
-        let holders: Vec<_> = self.pools[&asset].uncovered_holders.values().copied().collect();
-        for holder in holders {
-            let Request { ticket, parts, .. } = &self.requests[&holder];
-            let list_uncovered_parts = || {
-                (parts.iter().map(|part| (part, &self.pools[&part.need.asset])))
-                    .filter(|(part, pool)| !pool.is_covered(&part.need))
-            };
-            if list_uncovered_parts()
-                .any(|(part, pool)| pool.get_outflow() + u128::from(part.need.minimum) > part.credited_total)
-            {
+        for holder in self.pools.entry(asset).or_default().take_unchecked_holders() {
+            let Request { ticket, parts, proceeds_multiple, .. } = &self.requests[&holder];
+            let list_parts = || parts.iter().map(|part| (part, &self.pools[&part.need.asset]));
+            let is_insufficient = list_parts().any(|(Part { need, credited_total, .. }, pool)| {
+                !pool.is_covered(need, 0) && pool.get_outflow() + u128::from(need.minimum) > *credited_total
+            });
+            let is_admitted = list_parts().all(|(Part { need, credited_total, .. }, pool)| {
+                let later_proceeds = pool.get_credited_total() - credited_total;
+                let margin = later_proceeds.min(u128::from(need.amount) * u128::from(*proceeds_multiple));
+                // Without the second case, later requests that never trade could overtake it for ever.
+                pool.is_covered(need, margin) || !pool.has_commitment_before(*ticket)
+            });
+            if is_insufficient {
                 self.release(holder);
                 allocations.push(Allocation::Insufficient { holder });
-            } else if list_uncovered_parts().all(|(_, pool)| !pool.has_commitment_before(*ticket)) {
-                // Otherwise later requests that never trade could overtake it for ever.
+            } else if is_admitted {
                 self.enqueue_request(holder);
             }
         }

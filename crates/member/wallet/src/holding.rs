@@ -15,11 +15,13 @@ use crate::wallet::NoteGroup;
 pub struct Holding {
     pub(crate) groups: Vec<NoteGroup>,
     /// The notes that each pending claim adds if it settles (`true`) or is rejected (`false`).
+    ///
+    /// The escrow of an open netting set counts under both, because nodes can attest to it only once the set has closed.
     pub(crate) pending_groups: BTreeMap<(Nullifier, bool), Vec<NoteGroup>>,
 }
 
 impl Holding {
-    /// Returns whether every claim that was pending, and that could add to the holding, is final.
+    /// Returns whether every claim or netting set that was pending, and that could add to the holding, is final.
     pub fn is_final(&self) -> bool {
         self.pending_groups.is_empty()
     }

@@ -1,6 +1,9 @@
-//! The unspent notes and the escrows of one account.
+//! The unspent notes, the escrows and the obligations of one account.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -11,7 +14,7 @@ use vireo_protocol::{
 };
 use vireo_prover::Funding;
 
-use crate::{Holding, OpenedEvent, opening::find_party};
+use crate::{Book, Holding, OpenedEvent, book::NewNote, opening::find_party};
 
 /// Identifies a group of notes by a prefix of the id of its first note.
 pub type GroupId = u128;
@@ -52,11 +55,19 @@ impl NoteGroup {
     }
 }
 
-/// The notes that one outcome of a claim gives the account.
+/// The notes that one event, or one outcome of a claim, gives the account.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Outcome {
     groups: Vec<NoteGroup>,
     unreadable_note_count: u64,
+}
+
+impl From<Vec<NewNote>> for Outcome {
+    fn from(notes: Vec<NewNote>) -> Self {
+        let groups =
+            Vec::from_iter(notes.iter().filter_map(|&(note, opening)| Some(NoteGroup::new(note, opening?))));
+        Self { unreadable_note_count: (notes.len() - groups.len()) as u64, groups }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,12 +76,12 @@ struct Escrow {
     rejection: Outcome,
 }
 
-/// What pending claims hold of one asset.
+/// What pending claims, and the open netting sets that the account has tendered, hold of one asset.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct EscrowTotals {
     /// What the account receives if they all settle.
     pub incoming: u128,
-    /// What the account gets back if they are all rejected.
+    /// What the account gets back if they are all rejected or released.
     pub outgoing: u128,
 }
 
@@ -80,7 +91,7 @@ pub enum NoteChange {
     Removed { asset: AssetId, group: GroupId },
 }
 
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Wallet {
     account: PublicKey,
     event_count: u64,
@@ -88,6 +99,32 @@ pub struct Wallet {
     group_ids: HashMap<Nullifier, GroupId>,
     escrows: HashMap<Nullifier, Escrow>,
     unreadable_note_count: u64,
+    book: Book,
+}
+
+/// Set in the encoded `event_count` if a [`Book`] follows the other fields.
+const BOOK_FLAG: u64 = 1 << 63;
+
+/// A wallet without obligations has the encoding that earlier checkpoints hold.
+impl BorshSerialize for Wallet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { account, event_count, groups, group_ids, escrows, unreadable_note_count, book } = self;
+        let flagged_count = event_count | if book.is_empty() { 0 } else { BOOK_FLAG };
+        (account, flagged_count, groups, group_ids, escrows, unreadable_note_count).serialize(writer)?;
+        if book.is_empty() { Ok(()) } else { book.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for Wallet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (account, flagged_count): (_, u64) = BorshDeserialize::deserialize_reader(reader)?;
+        let (groups, group_ids, escrows, unreadable_note_count) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let book =
+            if flagged_count & BOOK_FLAG == 0 { Book::default() } else { Book::deserialize_reader(reader)? };
+        let event_count = flagged_count & !BOOK_FLAG;
+        Ok(Self { account, event_count, groups, group_ids, escrows, unreadable_note_count, book })
+    }
 }
 
 impl_redacted_debug!(EscrowTotals);
@@ -103,7 +140,12 @@ impl Wallet {
             group_ids: HashMap::default(),
             escrows: HashMap::default(),
             unreadable_note_count: 0,
+            book: Book::default(),
         }
+    }
+
+    pub fn get_book(&self) -> &Book {
+        &self.book
     }
 
     /// Returns the number of applied events, which is the sequence of the next one in the account's stream.
@@ -140,7 +182,7 @@ impl Wallet {
     }
 
     pub fn sum_escrows(&self) -> BTreeMap<AssetId, EscrowTotals> {
-        let mut totals = BTreeMap::<_, EscrowTotals>::new();
+        let mut totals = self.book.sum_escrows();
         for escrow in self.escrows.values() {
             for group in &escrow.settlement.groups {
                 totals.entry(group.get_asset()).or_default().incoming += u128::from(group.get_amount());
@@ -152,8 +194,9 @@ impl Wallet {
         totals
     }
 
-    pub fn has_escrow(&self, claim: &Nullifier) -> bool {
-        self.escrows.contains_key(claim)
+    /// Returns whether `id` is a pending claim, or an open set that the account has tendered.
+    pub fn has_escrow(&self, id: &Nullifier) -> bool {
+        self.escrows.contains_key(id) || self.book.get_set(id).is_some_and(|set| set.is_own())
     }
 
     /// Returns the holding of each of `assets`, with what pending claims may add to it.
@@ -167,6 +210,13 @@ impl Wallet {
         });
         let pending_groups =
             outcomes.flat_map(|(key, outcome)| outcome.groups.iter().map(move |group| (Some(key), group)));
+        let set_escrows = Vec::from_iter(self.book.list_sets().flat_map(|(&set_id, set)| {
+            let notes = set.itemized.set.list_escrow_notes(set_id).zip(&set.positions);
+            notes.map(move |(note, opened)| (set_id, NoteGroup::new(note, opened.escrow)))
+        }));
+        let pending_groups = pending_groups.chain((set_escrows.iter()).flat_map(|(set_id, group)| {
+            [true, false].map(|is_settled| (Some((*set_id, is_settled)), group))
+        }));
         let groups: BTreeMap<_, _> =
             self.groups.iter().filter(|(_, group)| holdings.contains_key(&group.get_asset())).collect();
         for (key, group) in groups.into_values().map(|group| (None, group)).chain(pending_groups) {
@@ -202,6 +252,7 @@ impl Wallet {
 
     /// Applies the next event of the account's stream, which was opened with the account's keys.
     pub fn apply_event(&mut self, opened: &OpenedEvent) -> Vec<NoteChange> {
+        let sequence = self.event_count;
         self.event_count += 1;
         let mut changes = Vec::new();
         let outcome = match opened.event {
@@ -220,7 +271,31 @@ impl Wallet {
                 self.escrows.remove(&reference.nullifier).map(|escrow| escrow.rejection)
             }
             Event::PaymentApplied(effects) => Some(self.apply_payment(effects, opened, &mut changes)),
-            _ => None,
+            Event::TradeBooked(effects) => {
+                if let Some(role) = find_party(&effects.reference, self.account) {
+                    self.book.add_booking(effects, role, opened, sequence);
+                }
+                None
+            }
+            Event::SetTendered(tendered) => {
+                self.book.add_set(self.account, tendered, opened, sequence);
+                None
+            }
+            Event::SetSettled(set) | Event::SetCancelled(set) => Some(self.book.finish_set(set).into()),
+            Event::SetReleased { released, .. } => Some(self.book.release_set(released).into()),
+            Event::NettingApplied(effects) => {
+                let funding = self.spend_notes(&effects.spent_notes, &mut changes).unwrap_or_default();
+                let get_total = |asset: &AssetId| funding.get(asset).copied().unwrap_or_default();
+                Some(self.book.finish_submission(effects, opened, get_total).into())
+            }
+            Event::ClaimChallenged { .. }
+            | Event::ClaimDefended { .. }
+            | Event::InstructionRefused { .. }
+            | Event::BatchExecuted { .. }
+            | Event::BondChanged { .. }
+            | Event::OperationRefused { .. }
+            | Event::ConfigurationChanged(_)
+            | Event::WindowsStarted { .. } => None,
         };
         if let Some(outcome) = outcome {
             self.unreadable_note_count += outcome.unreadable_note_count;

@@ -97,7 +97,7 @@ fn serve_an_uncovered_request_if_the_other_holder_does_not_trade() {
     let mut account = Account::new(&[100]);
     account.request_amount(1, 60);
     account.request_amount(2, 41);
-    assert_eq!(account.allocator.list_blocking_holders(2), [1]);
+    assert_eq!(account.allocator.get_state(2), Some(RequestState::Uncovered));
 
     assert_eq!(account.release_holder(1), [Granted(2, vec![0])]);
 }
@@ -127,6 +127,88 @@ fn keep_no_request_waiting_for_a_series_of_small_proceeds() {
 
     // The total is then 90, of which 30 are committed.
     assert_eq!(account.replace_notes(ASSET, &[0], &[40]), [Insufficient(2)]);
+}
+
+#[test]
+fn leave_later_proceeds_to_small_awards_while_a_large_one_is_uncovered() {
+    let mut account = Account::new(&[1_000]);
+    account.request_amount(1, 1_000);
+    for (holder, amount) in [(2, 800), (3, 10), (4, 10)] {
+        account.allocator.request_for_award(holder, &[Need::new(ASSET, amount)]).unwrap();
+    }
+    assert_eq!(account.advance(), []);
+
+    let outcomes = account.replace_notes(ASSET, &[], &[10, 10, 780]);
+
+    assert_eq!(outcomes[..2], [Granted(3, vec![1]), Granted(4, vec![2])]);
+    assert_eq!(account.certify_holder(1), [Insufficient(2)]);
+}
+
+#[test]
+fn refuse_no_award_that_later_proceeds_cover() {
+    let mut account = Account::new(&[100]);
+    account.request_amount(1, 100);
+    account.allocator.request_for_award(2, &[Need::new(ASSET, 80)]).unwrap();
+    assert_eq!(account.replace_notes(ASSET, &[], &[80]), []);
+    assert_eq!(account.certify_holder(1), []);
+
+    assert_eq!(account.replace_notes(ASSET, &[0], &[]), [Granted(2, vec![1])]);
+}
+
+#[test]
+fn serve_an_uncovered_order_from_a_later_deposit_at_once() {
+    let mut account = Account::new(&[100]);
+    account.request_amount(1, 100);
+    account.request_amount(2, 80);
+
+    assert_eq!(account.replace_notes(ASSET, &[], &[80]), [Granted(2, vec![1])]);
+}
+
+#[test]
+fn grant_fitting_notes_before_a_split_takes_them() {
+    let mut account = Account::new(&[1, 1, 30, 450, 500]);
+    (1..=2).for_each(|holder| _ = account.request_amount(holder, 1));
+
+    let outcomes = account.request_amount(3, 480);
+
+    assert_eq!(outcomes[0], Granted(3, vec![4]));
+    assert!(matches!(&outcomes[1..], [Split(inputs, _)] if inputs == &[3]), "{outcomes:?}");
+}
+
+#[test]
+fn take_notes_that_cover_a_request_as_surplus_only_from_hundreds() {
+    for (note_count, amount, expected_input_count) in [(256, 99, 1), (300, 99, 3), (256, 101, 4)] {
+        let mut account = Account::new(&vec![100; note_count]);
+
+        let outcomes = account.request_amount(1, amount);
+
+        assert!(
+            matches!(&outcomes[..], [Granted(_, inputs)] if inputs.len() == expected_input_count),
+            "note_count {note_count}, amount {amount}: {outcomes:?}"
+        );
+    }
+}
+
+#[test]
+fn split_no_note_that_cannot_serve_two_requests() {
+    let mut account = Account::new(&[200; 80]);
+    for holder in 0..40 {
+        assert!(account.allocator.restore_reservation(holder, &[Need::new(ASSET, 0)], &[holder.into()]));
+    }
+
+    for holder in 40..80 {
+        let outcomes = account.request_amount(holder, 122);
+
+        assert!(matches!(outcomes[..], [Granted(..)]), "holder {holder}: {outcomes:?}");
+    }
+}
+
+#[test]
+fn grant_several_small_notes_instead_of_waiting_for_the_split_of_a_large_one() {
+    let mut account = Account::new(&[1, 1, 20, 30, 1_000]);
+    (1..=2).for_each(|holder| _ = account.request_amount(holder, 1));
+
+    assert_eq!(account.request_amount(3, 45)[0], Granted(3, vec![3, 2]));
 }
 
 #[test]

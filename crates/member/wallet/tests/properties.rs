@@ -78,7 +78,9 @@ impl Model {
             Need { asset, minimum: amount - amount / 10 * self.rng.random_range(0..2), amount }
         };
         let needs: Vec<_> = assets.iter().map(create_need).collect();
-        if self.allocator.request(holder, &needs).is_ok() {
+        let request =
+            if holder.is_multiple_of(2) { Allocator::request } else { Allocator::request_for_award };
+        if request(&mut self.allocator, holder, &needs).is_ok() {
             let add_bound = |need: Need| {
                 let total = self.allocator.get_uncertified_total(&need.asset);
                 (need, self.outflows[&need.asset] + total - u128::from(need.minimum))

@@ -20,11 +20,14 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{Header, NetworkId, wire::encode};
 use vireo_runtime::{
-    DirectoryLock, FileError, FormatVersion, Log, LogEntry, LogError, LogOptions, LogReader,
-    find_tail_position, lock_directory, read_json, write_json,
+    DirectoryLock, FileError, Log, LogEntry, LogError, LogOptions, LogReader, find_tail_position,
+    lock_directory, read_json, write_json,
 };
 
-use crate::{HistoryBlock, history::MAX_BLOCK_BYTES};
+use crate::{
+    HistoryBlock,
+    history::{HISTORY_VERSION, MAX_BLOCK_BYTES},
+};
 
 const FORMAT_FILE: &str = "archive.json";
 const BLOCKS_DIRECTORY: &str = "blocks";
@@ -43,6 +46,8 @@ pub enum ArchiveError {
     Compression(#[source] io::Error),
     #[error("{0} is not an archive: it has no {FORMAT_FILE}")]
     NotAnArchive(PathBuf),
+    #[error("archive version {0} is not supported, expected 1 to {HISTORY_VERSION}")]
+    UnsupportedVersion(u32),
     #[error("the archive is of network {actual}, but the genesis file is of network {expected}")]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the archive's block {height} is missing or malformed")]
@@ -53,19 +58,23 @@ pub enum ArchiveError {
 
 #[derive(Serialize, Deserialize)]
 struct Format {
-    version: FormatVersion<1>,
+    version: u32,
     network_id: NetworkId,
 }
 
-fn check_format(directory: &Path, expected: NetworkId) -> Result<(), ArchiveError> {
+/// Returns the archive's version.
+fn check_format(directory: &Path, expected: NetworkId) -> Result<u32, ArchiveError> {
     if !directory.join(FORMAT_FILE).exists() {
         return Err(ArchiveError::NotAnArchive(directory.to_owned()));
     }
     match read_json(directory.join(FORMAT_FILE))? {
+        Format { version, .. } if !(1..=HISTORY_VERSION).contains(&version) => {
+            Err(ArchiveError::UnsupportedVersion(version))
+        }
         Format { network_id: actual, .. } if actual != expected => {
             Err(ArchiveError::WrongNetwork { expected, actual })
         }
-        _ => Ok(()),
+        Format { version, .. } => Ok(version),
     }
 }
 
@@ -95,10 +104,10 @@ impl ArchiveWriter {
         let directory_lock = lock_directory(directory)?;
         let is_data = |name: OsString| name != "lost+found" && !name.as_encoded_bytes().starts_with(b".tmp");
         let mut entries = directory.read_dir().map_err(FileError::from_io(directory))?;
-        if entries.all(|entry| entry.is_ok_and(|entry| !is_data(entry.file_name()))) {
-            write_json(directory.join(FORMAT_FILE), &Format { version: FormatVersion, network_id })?;
+        let is_empty = entries.all(|entry| entry.is_ok_and(|entry| !is_data(entry.file_name())));
+        if is_empty || check_format(directory, network_id)? < HISTORY_VERSION {
+            write_json(directory.join(FORMAT_FILE), &Format { version: HISTORY_VERSION, network_id })?;
         }
-        check_format(directory, network_id)?;
         let (directory, mut last_entry) = (directory.join(BLOCKS_DIRECTORY), None);
         let options = LogOptions {
             segment_bytes: SEGMENT_BYTES,
@@ -187,7 +196,7 @@ impl ArchiveReader {
         mut visit_block: impl FnMut(HistoryBlock) -> Result<(), E>,
     ) -> Result<(), E> {
         let (mut height, last_height) = heights.into_inner();
-        LogReader::default().scan_directory(&self.blocks_directory, |entry| {
+        LogReader::default().scan_from_key(&self.blocks_directory, None, height, |entry| {
             if height <= last_height && entry.retention_key == height {
                 visit_block(decode_entry(&entry)?)?;
                 height += 1;

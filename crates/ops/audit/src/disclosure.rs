@@ -56,7 +56,7 @@ pub struct CertifiedAuction {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Disclosure {
-    /// Of `TradeSettled` or `ClaimAccepted`.
+    /// Of `TradeSettled`, `TradeBooked` or `ClaimAccepted`.
     pub first_receipt: Arc<Receipt>,
     /// Of `ClaimSettled` or `ClaimRejected`.
     pub final_receipt: Option<Arc<Receipt>>,
@@ -88,7 +88,7 @@ pub struct DisclosedTrade {
     pub reference: TradeReference,
     pub mode: Mode,
     pub accepted: BlockTime,
-    /// `Pending` means only that the disclosure has no final receipt.
+    /// A netted trade is always `Booked`. `Pending` means only that the disclosure has no final receipt.
     pub state: TradeState,
     /// Each has its pricing.
     pub lines: Vec<TradeLine>,
@@ -100,7 +100,7 @@ pub struct DisclosedTrade {
 
 fn get_trade(receipt: &Receipt) -> Option<(&TradeEffects, Option<&Ranking>)> {
     match receipt.get_event() {
-        Event::TradeSettled(effects) => Some((effects, None)),
+        Event::TradeSettled(effects) | Event::TradeBooked(effects) => Some((effects, None)),
         Event::ClaimAccepted { effects, ranking, .. } => Some((effects, Some(ranking))),
         _ => None,
     }
@@ -121,6 +121,10 @@ impl Disclosure {
         Some(Self { first_receipt, final_receipt, memo, auction: None, memo_key })
     }
 
+    fn is_netted(&self) -> bool {
+        matches!(self.first_receipt.get_event(), Event::TradeBooked(_))
+    }
+
     /// `market` supplies the names and terms of the assets, so the verifier must trust its own copy of it.
     pub fn verify(
         &self,
@@ -135,6 +139,7 @@ impl Disclosure {
         let final_event =
             self.final_receipt.as_ref().map(|receipt| (receipt.get_event(), receipt.get_header().into()));
         let state = match final_event {
+            None if self.is_netted() => TradeState::Booked,
             None if claim_ranking.is_none() => TradeState::Settled(accepted),
             None => TradeState::Pending,
             Some((Event::ClaimSettled { reference, .. }, block)) if *reference == effects.reference => {
@@ -208,8 +213,9 @@ impl Disclosure {
             return Err(DisclosureError::WrongAmounts);
         }
         let lines = effects.lines.iter().zip(&self.memo.lines);
-        let lines: Vec<_> =
-            lines.map(|(legs, amounts)| TradeLine::new(market, legs.assets, amounts)).collect();
+        let lines: Vec<_> = lines
+            .map(|(legs, amounts)| TradeLine::from_amounts(market, legs.assets, amounts, self.is_netted()))
+            .collect();
         let has_valid_pricing = |line: &TradeLine| {
             let Some((pricing, instrument)) = line.pricing.zip(market.get_instrument_by_assets(&line.assets))
             else {

@@ -10,6 +10,7 @@ use vireo_market::messages::QuotedPrices;
 use vireo_protocol::{Configuration, DecisionCertificate, ProvedDecision, Receipt, wire::encode};
 use vireo_prover::TradeMemo;
 use vireo_runtime::{ChangeReceipt, FileError, FormatVersion, read_json, write_json, write_secret_json};
+use vireo_wallet::{SettlementReceipt, SettlementReceiptError};
 
 use crate::{CertifiedAuction, Disclosure};
 
@@ -41,12 +42,44 @@ fn convert_disclosure((first_receipt, final_receipt, memo, auction): DisclosureV
     convert_disclosure_v2((first_receipt, final_receipt, memo, auction))
 }
 
+/// The content of a receipt file.
+pub enum ReceiptDocument {
+    Event(Arc<Receipt>),
+    /// Proves that one netted trade has settled.
+    Settlement(Box<SettlementReceipt>),
+}
+
+impl ReceiptDocument {
+    pub fn get_receipt(&self) -> &Receipt {
+        match self {
+            Self::Event(receipt) => receipt,
+            Self::Settlement(settlement) => &settlement.receipt,
+        }
+    }
+
+    pub fn verify(&self, configuration: &Configuration) -> Result<(), SettlementReceiptError> {
+        match self {
+            Self::Event(receipt) => Ok(receipt.verify(configuration, &mut rand::rng())?),
+            Self::Settlement(settlement) => settlement.verify(configuration, &mut rand::rng()),
+        }
+    }
+}
+
+/// Returns the field `inclusion` of a receipt file, which proves that the receipt's set holds the obligation.
+pub fn encode_inclusion(settlement: &SettlementReceipt) -> String {
+    let SettlementReceipt { receipt: _, obligation, client, dealer, generation, path } = settlement;
+    BASE64_STANDARD.encode(encode(&(obligation, client, dealer, generation, path)))
+}
+
 /// Other fields are ignored and `version` is optional, so that an API response with a `receipt` is a receipt file.
 #[derive(Serialize, Deserialize)]
 struct ReceiptFile {
     #[serde(default)]
     version: FormatVersion<1>,
     receipt: Option<ReceiptField>,
+    /// See [`encode_inclusion`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    inclusion: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<ChangeReceipt>,
 }
@@ -89,27 +122,43 @@ fn list_changes(configuration: &Configuration, change_count: u32) -> Vec<ChangeR
 }
 
 /// Returns the receipt unverified, after verifying the file's changes and applying them to `configuration`.
-pub fn read_receipt_file(path: &Path, configuration: &mut Arc<Configuration>) -> Result<Receipt, FileError> {
+pub fn read_receipt_file(
+    path: &Path,
+    configuration: &mut Arc<Configuration>,
+) -> Result<ReceiptDocument, FileError> {
     let file: ReceiptFile = read_json(path)?;
     let Some(ReceiptField::Encoded(receipt) | ReceiptField::Nested { receipt }) = file.receipt else {
         let reason = "it has no field receipt; an order has one once it is settled or rejected".to_owned();
         return Err(FileError::Invalid { path: path.to_owned(), reason });
     };
     let receipt = decode_field(path, "receipt", &receipt)?;
+    let document = match file.inclusion {
+        Some(text) => {
+            let (obligation, client, dealer, generation, path) = decode_field(path, "inclusion", &text)?;
+            ReceiptDocument::Settlement(
+                SettlementReceipt { receipt, obligation, client, dealer, generation, path }.into(),
+            )
+        }
+        None => ReceiptDocument::Event(receipt),
+    };
     ChangeReceipt::apply_all(file.changes, path, configuration)?;
-    Ok(receipt)
+    Ok(document)
 }
 
 /// Includes the changes of `configuration` up to the one that began the receipt's epoch.
 pub fn write_receipt_file(
     path: &Path,
-    receipt: &Receipt,
+    document: &ReceiptDocument,
     configuration: &Configuration,
 ) -> Result<(), FileError> {
-    let base = configuration.find_epoch(receipt.get_header().height).base;
+    let base = configuration.find_epoch(document.get_receipt().get_header().height).base;
     let changes = list_changes(configuration, base.map_or(0, |header| header.change_count));
-    let receipt = Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(receipt))));
-    write_json(path, &ReceiptFile { version: FormatVersion, receipt, changes })
+    let receipt = Some(ReceiptField::Encoded(BASE64_STANDARD.encode(encode(document.get_receipt()))));
+    let inclusion = match document {
+        ReceiptDocument::Event(_) => None,
+        ReceiptDocument::Settlement(settlement) => Some(encode_inclusion(settlement)),
+    };
+    write_json(path, &ReceiptFile { version: FormatVersion, receipt, inclusion, changes })
 }
 
 /// Returns the disclosure unverified, after verifying the file's changes and applying them to `configuration`.

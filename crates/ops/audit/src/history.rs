@@ -10,7 +10,8 @@ use vireo_protocol::{CertifiedBlock, EncodedSubmission, NetworkId, wire::encode}
 use vireo_settlement::{Block, BlockProofs, needs_proofs};
 
 const MAGIC: [u8; 8] = *b"vireohst";
-const HISTORY_VERSION: u32 = 1;
+/// That of exports and archives. Version 1 differs only in that no certificate has [`vireo_protocol::Descendants`].
+pub(crate) const HISTORY_VERSION: u32 = 2;
 pub(crate) const MAX_BLOCK_BYTES: u32 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
@@ -19,12 +20,16 @@ pub enum HistoryError {
     Io(#[from] io::Error),
     #[error("the file is not a history; `vireo history export` writes one")]
     UnknownFormat,
-    #[error("history version {0} is not supported, expected {HISTORY_VERSION}")]
+    #[error("history version {0} is not supported, expected 1 to {HISTORY_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the history is of network {actual}, but the genesis file is of network {expected}")]
     WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the file ends within block {height} of {block_count}")]
     Truncated { height: u64, block_count: u64 },
+    #[error(
+        "the history ends at height {block_count}, but an earlier audit has reached height {audited_height}"
+    )]
+    EndsBeforeState { block_count: u64, audited_height: u64 },
     #[error("the history has no block")]
     Empty,
     #[error("the file continues after its last block")]
@@ -67,7 +72,7 @@ impl HistoryBlock {
 }
 
 /// The heights that lack their consensus block or one of its submissions.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProofGaps {
     /// Ascending, and neither overlapping nor adjacent.
     pub ranges: Vec<RangeInclusive<u64>>,
@@ -130,7 +135,7 @@ impl<R: Read> HistoryReader<R> {
             Preamble::deserialize_reader(&mut input).ok().filter(|preamble| preamble.magic == MAGIC);
         let Preamble { version, network_id, block_count, .. } =
             preamble.ok_or(HistoryError::UnknownFormat)?;
-        if version != HISTORY_VERSION {
+        if !(1..=HISTORY_VERSION).contains(&version) {
             return Err(HistoryError::UnsupportedVersion(version));
         }
         if network_id != expected {
@@ -140,6 +145,27 @@ impl<R: Read> HistoryReader<R> {
             return Err(HistoryError::Empty);
         }
         Ok(Self { input, block_count, height: 0 })
+    }
+
+    /// Makes the reader expect `height` first, for an input that omits the earlier blocks.
+    pub fn with_first_height(self, height: u64) -> Self {
+        Self { height: height - 1, ..self }
+    }
+
+    pub fn get_block_count(&self) -> u64 {
+        self.block_count
+    }
+
+    /// Skips the blocks before `height` without decoding them, and returns the one at `height`.
+    pub(crate) fn skip_to_block(&mut self, height: u64) -> Result<HistoryBlock, HistoryError> {
+        while height <= self.block_count
+            && let Some((frame_height, bytes)) = self.read_frame()?
+        {
+            if frame_height == height {
+                return borsh::from_slice(&bytes).map_err(|_| HistoryError::Malformed { height });
+            }
+        }
+        Err(HistoryError::EndsBeforeState { block_count: self.block_count, audited_height: height })
     }
 
     /// Returns the height and the encoding of the next block, which any thread may decode.

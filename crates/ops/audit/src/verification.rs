@@ -109,7 +109,9 @@ fn check_block(
     let mut submissions = Vec::new();
     for (index, (digest, encoded)) in digests.iter().zip(&block.submissions).enumerate() {
         let Some(encoded) = encoded else { continue };
-        let submission = encoded.decode().ok().filter(|_| encoded.compute_digest() == *digest);
+        // No digest covers hints, and no node stores any.
+        let submission =
+            encoded.decode().ok().filter(|_| !encoded.has_hints() && encoded.compute_digest() == *digest);
         let submission = submission.ok_or_else(|| create_error(Violation::WrongSubmission { index }))?;
         submissions.push(LocatedSubmission { height, index, byte_count: encoded.0.len(), submission });
     }

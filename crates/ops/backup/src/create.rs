@@ -6,12 +6,13 @@ use std::{
     io::{self, Read},
     os::unix::fs::PermissionsExt,
     path::{self, Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use vireo_crypto::SigningKey;
 use vireo_runtime::{
-    NodeConfig, Role, SystemClock, WallClock, create_private_directory, is_segment_path, measure_segment,
-    sync_directory,
+    NodeConfig, RAFT_DIRECTORY, Role, SUPERSEDED_PREFIX, SystemClock, TABLE_DIRECTORY, WallClock,
+    create_private_directory, is_segment_path, measure_segment, sync_directory,
 };
 use walkdir::{DirEntryExt, WalkDir};
 
@@ -32,6 +33,8 @@ fn list_excluded_paths(role: Role) -> &'static [&'static str] {
     match role {
         // Without its votes, a node abstains until it cannot repeat one. It fetches the latest proofs again.
         Role::Settlement => &["consensus", "blocks", "pending", "proofs/progress", "ledger/import"],
+        // A restored replica starts a new group, or receives the state of its peers.
+        Role::Gateway => &[RAFT_DIRECTORY],
         _ => &[],
     }
 }
@@ -43,13 +46,20 @@ struct Copier<'a> {
     /// Canonical, since a link can give a key file any other path.
     key_paths: Vec<PathBuf>,
     files: Vec<BackupFile>,
+    copied_byte_count: u64,
+    /// An estimate, since the node may be running.
+    total_byte_count: u64,
+    report_progress: &'a dyn Fn(u64, u64),
 }
 
 impl Copier<'_> {
     /// A name that starts with a dot is that of a temporary file.
     fn is_included(&self, path: &Path) -> bool {
-        let is_temporary = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
-        !is_temporary
+        let has_prefix = |prefix: &str| {
+            path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()))
+        };
+        !has_prefix(".")
+            && !has_prefix(SUPERSEDED_PREFIX)
             && !path.ends_with("lost+found")
             && !self.excluded_paths.iter().any(|excluded| excluded == path)
             && !fs::canonicalize(path).is_ok_and(|target| self.key_paths.contains(&target))
@@ -58,8 +68,17 @@ impl Copier<'_> {
     fn copy_file(&mut self, path: &Path, content: impl Read) -> Result<()> {
         let relative_path =
             path.strip_prefix(self.source).expect("every path is below the source").to_owned();
-        self.files.push(BackupFile::create(&self.destination, relative_path, content)?);
+        (self.report_progress)(self.copied_byte_count, self.total_byte_count.max(self.copied_byte_count));
+        let file = BackupFile::create(&self.destination, relative_path, content)?;
+        self.copied_byte_count += file.byte_count;
+        self.files.push(file);
         Ok(())
+    }
+
+    fn estimate_byte_count(&self) -> u64 {
+        let entries = WalkDir::new(self.source).follow_links(true).into_iter();
+        let entries = entries.filter_entry(|entry| self.is_included(entry.path())).flatten();
+        entries.flat_map(|entry| entry.metadata()).filter(fs::Metadata::is_file).map(|file| file.len()).sum()
     }
 
     /// Returns the inode of each file below `directory`.
@@ -97,8 +116,16 @@ impl Copier<'_> {
         Err(BackupError::Unstable(directory.to_owned()))
     }
 
-    fn copy_tables(&mut self, directory: &Path) -> Result<()> {
-        self.open_files(directory)?.into_iter().try_for_each(|(path, file)| self.copy_file(&path, file))
+    /// Copies any LSM trees in `directory`, and excludes it from later copies.
+    fn copy_tables(&mut self, directory: PathBuf) -> Result<()> {
+        // The listing of a link without a target fails.
+        if directory.is_dir() || directory.is_symlink() {
+            self.open_files(&directory)?
+                .into_iter()
+                .try_for_each(|(path, file)| self.copy_file(&path, file))?;
+        }
+        self.excluded_paths.push(directory);
+        Ok(())
     }
 
     /// Copies each segment up to its last complete entry, and fails if an entry before that is damaged.
@@ -140,6 +167,9 @@ impl Copier<'_> {
 
 /// Verifies any tables in `data_directory`. An error names those in `origin_directory`.
 pub(crate) fn check_tables(data_directory: &Path, origin_directory: &Path) -> Result<()> {
+    vireo_lsm::verify_tree(&data_directory.join(TABLE_DIRECTORY)).map_err(|error| {
+        BackupError::DamagedTables { path: origin_directory.join(TABLE_DIRECTORY), source: error.into() }
+    })?;
     let directory = data_directory.join(STORE_PATH);
     if !directory.is_dir() {
         return Ok(());
@@ -156,11 +186,26 @@ fn open_if_present(path: &Path) -> Result<Option<File>> {
     }
 }
 
+/// Returns the current Unix time, or for one of three replicas that of its log's last write, since it may be cut off.
+fn find_data_time_ms(config: &NodeConfig) -> u64 {
+    let log_directory = config.replica_index.map(|_| config.data_directory.join(get_log_path(config.role)));
+    let entries = log_directory.into_iter().flat_map(fs::read_dir).flatten().flatten();
+    let times =
+        entries.filter_map(|entry| entry.metadata().ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok());
+    times.max().map_or(u64::MAX, |time| time.as_millis() as u64).min(SystemClock.get_unix_time_ms())
+}
+
 /// Writes a backup of the node's data to `output_directory`, which appears only once it is complete and durable.
-pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Manifest> {
+///
+/// Before each file, `report_progress` gets the bytes so far and an estimate of their total.
+pub fn create_backup(
+    config: &NodeConfig,
+    output_directory: &Path,
+    report_progress: impl Fn(u64, u64),
+) -> Result<Manifest> {
     let signing_key = SigningKey::from_secret(&config.load_secret()?);
     let (network_id, started_at_ms) =
-        (*config.load_configuration()?.get_network_id(), SystemClock.get_unix_time_ms());
+        (*config.load_configuration()?.get_network_id(), find_data_time_ms(config));
     let source =
         fs::canonicalize(&config.data_directory).map_err(BackupError::from_io(&config.data_directory))?;
     if output_directory.symlink_metadata().is_ok() {
@@ -178,7 +223,6 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
     let staging = tempfile::Builder::new().prefix(".backup").permissions(permissions).tempdir_in(&parent);
     let mut staging = staging.map_err(&output_error)?;
 
-    let tables_directory = source.join(TABLES_PATH);
     let key_paths = list_key_files(config)?.into_iter().filter_map(|(_, path)| fs::canonicalize(path).ok());
     let mut copier = Copier {
         source: &source,
@@ -186,16 +230,17 @@ pub fn create_backup(config: &NodeConfig, output_directory: &Path) -> Result<Man
         excluded_paths: list_excluded_paths(config.role).iter().map(|path| source.join(path)).collect(),
         key_paths: key_paths.collect(),
         files: Vec::new(),
+        copied_byte_count: 0,
+        total_byte_count: 0,
+        report_progress: &report_progress,
     };
-    // The listing of a link without a target fails.
-    if tables_directory.is_dir() || tables_directory.is_symlink() {
-        copier.copy_tables(&tables_directory)?;
-    }
-    copier.excluded_paths.push(tables_directory);
-    // A node prunes an entry of its log once an archive has it, so the archives are copied after the log.
+    copier.total_byte_count = copier.estimate_byte_count();
+    copier.copy_tables(source.join(TABLES_PATH))?;
+    // A node prunes an entry of its log once an archive or its table has it, so those are copied after the log.
     let log_directory = source.join(get_log_path(config.role));
     copier.copy_directory(&log_directory)?;
     copier.excluded_paths.push(log_directory);
+    copier.copy_tables(source.join(TABLE_DIRECTORY))?;
     copier.copy_directory(&source)?;
     check_tables(&copier.destination, &source)?;
 

@@ -35,7 +35,7 @@ pub enum BackupError {
     InvalidPath(PathBuf),
     #[error("{0} differs from its size or digest in the manifest")]
     Damaged(PathBuf),
-    #[error("the ledger's tables in {path} are damaged")]
+    #[error("the tables in {path} are damaged")]
     DamagedTables { path: PathBuf, source: vireo_store::StoreError },
     #[error("the backup has {field} {actual}, but this node has {expected}")]
     WrongNode { field: &'static str, expected: String, actual: String },

@@ -64,6 +64,7 @@ fn list_configured_files(config: &NodeConfig) -> impl Iterator<Item = (&'static 
     let fields = [
         ("key_file", Some(&config.key_file)),
         ("key_share_file", config.key_share_file.as_ref()),
+        ("account_key_file", config.account_key_file.as_ref()),
         ("members_file", config.members_file.as_ref()),
         ("tls_key_file", config.tls_key_file.as_ref()),
     ];

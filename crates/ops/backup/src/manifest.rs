@@ -68,6 +68,18 @@ impl Manifest {
         self.files.iter().map(|file| file.byte_count).sum()
     }
 
+    /// Returns each file, after it has reported the bytes of the earlier files and of all.
+    pub(crate) fn visit_files(
+        &self,
+        report_progress: impl Fn(u64, u64),
+    ) -> impl Iterator<Item = &BackupFile> {
+        let (mut byte_count, total_byte_count) = (0, self.count_bytes());
+        self.files.iter().inspect(move |file| {
+            report_progress(byte_count, total_byte_count);
+            byte_count += file.byte_count;
+        })
+    }
+
     fn compute_digest(&self) -> Digest {
         hash("vireo/backup-manifest", &serde_json::to_vec(self).unwrap_or_default())
     }

@@ -22,9 +22,11 @@ use crate::{
 const STAGING_DIRECTORY: &str = ".restore";
 
 /// Checks the signature of the backup in `directory`, the size and digest of every file, and the checksums of its tables.
-pub fn verify_backup(directory: &Path) -> Result<Manifest> {
+///
+/// Before each file, `report_progress` gets the bytes so far and their total.
+pub fn verify_backup(directory: &Path, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
     let (manifest, data_directory) = (Manifest::read(directory)?, directory.join(DATA_DIRECTORY));
-    for file in &manifest.files {
+    for file in manifest.visit_files(report_progress) {
         if BackupFile::read(&data_directory, file.path.clone())? != *file {
             return Err(BackupError::Damaged(data_directory.join(&file.path)));
         }
@@ -56,8 +58,12 @@ pub struct StagedRestore {
 }
 
 impl StagedRestore {
-    /// The node must be stopped, have its key, and have no data.
-    pub fn new(config: &NodeConfig, backup_directory: &Path) -> Result<Self> {
+    /// The node must be stopped, have its key, and have no data. `report_progress` is that of [`verify_backup`].
+    pub fn new(
+        config: &NodeConfig,
+        backup_directory: &Path,
+        report_progress: impl Fn(u64, u64),
+    ) -> Result<Self> {
         let manifest = Manifest::read(backup_directory)?;
         check_field("role", config.role, manifest.role)?;
         check_field("network_id", *config.load_configuration()?.get_network_id(), manifest.network_id)?;
@@ -91,7 +97,7 @@ impl StagedRestore {
             marker_file,
             _directory_lock: directory_lock,
         };
-        for file in &staged.manifest.files {
+        for file in staged.manifest.visit_files(report_progress) {
             let path = backup_directory.join(DATA_DIRECTORY).join(&file.path);
             let content = File::open(&path).map_err(BackupError::from_io(&path))?;
             if BackupFile::create(&staged.staging_directory, file.path.clone(), content)? != *file {

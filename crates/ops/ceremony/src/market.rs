@@ -11,9 +11,10 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_genesis::{CeremonyError, Layout, NodeDescriptors, create_key_file};
 use vireo_market::{
-    Address, Asset, Calendar, Currency, Date, Instrument, MARKET_VERSION, Market, MarketSpec, ReferenceData,
-    TimeZone,
+    Address, Asset, Calendar, Currency, Date, Instrument, InstrumentId, MARKET_VERSION, Market, MarketSpec,
+    ReferenceData, SettlementTerms, TimeZone,
 };
+use vireo_protocol::{RULES_VERSION, Rules};
 use vireo_runtime::{FormatVersion, read_json, read_toml, write_secret_json, write_secret_toml};
 
 /// The name of the price publisher's file in `keys/`.
@@ -30,6 +31,8 @@ pub struct MarketPlan {
     pub time_zone: TimeZone,
     #[serde(default, deserialize_with = "deserialize_dates")]
     pub holidays: BTreeSet<Date>,
+    #[serde(default, deserialize_with = "deserialize_currency_dates")]
+    pub currency_holidays: BTreeMap<Currency, BTreeSet<Date>>,
     #[serde(default)]
     pub price_publisher: Option<PublicKey>,
     pub quote_timeout_ms: u64,
@@ -53,6 +56,15 @@ fn deserialize_dates<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTree
     Ok(Vec::deserialize(deserializer)?.into_iter().map(|Entry(date)| date).collect())
 }
 
+fn deserialize_currency_dates<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<Currency, BTreeSet<Date>>, D::Error> {
+    #[derive(Deserialize)]
+    struct Entry(#[serde(deserialize_with = "deserialize_dates")] BTreeSet<Date>);
+    let entries = BTreeMap::<Currency, Entry>::deserialize(deserializer)?;
+    Ok(entries.into_iter().map(|(currency, Entry(dates))| (currency, dates)).collect())
+}
+
 impl MarketPlan {
     /// Draws a new `asset_salt`.
     pub fn generate(settlement_date: Date, quote_timeout_ms: u64, currencies: Vec<Currency>) -> Self {
@@ -61,6 +73,7 @@ impl MarketPlan {
             settlement_date,
             time_zone: TimeZone::default(),
             holidays: BTreeSet::new(),
+            currency_holidays: BTreeMap::new(),
             price_publisher: None,
             quote_timeout_ms,
             asset_salt: Digest(rand::random()),
@@ -93,6 +106,7 @@ impl MarketPlan {
 pub fn write_market(
     descriptors: &NodeDescriptors,
     instruments: Vec<Instrument>,
+    settlement_days: BTreeMap<InstrumentId, u8>,
     reference_data: ReferenceData,
 ) -> Result<Market> {
     let plan = MarketPlan::load(&descriptors.layout.get_market_plan_file())?;
@@ -108,18 +122,20 @@ pub fn write_market(
         issuers: issuers
             .filter_map(|node| Some(Address { account: node.key, encryption_key: node.encryption_key? }))
             .collect(),
-        issuer_indexes: plan.issuer_indexes,
+        issuer_indexes: plan.issuer_indexes.into(),
         currencies: plan.currencies,
-        instruments,
-        members,
+        instruments: instruments.into(),
+        members: members.into(),
         calendar: Calendar { time_zone: plan.time_zone, holidays: plan.holidays },
-        reference_data,
+        settlement_terms: SettlementTerms { currency_holidays: plan.currency_holidays, settlement_days },
+        reference_data: reference_data.into(),
         price_publisher: plan.price_publisher,
         history: Default::default(),
     })?;
     market.instruments.iter().try_for_each(|instrument| market.check_unique_pair(&instrument.id))?;
-    let gateways = BTreeSet::from_iter(market.members.iter().map(|member| member.gateway));
-    gateways.into_iter().try_for_each(|gateway| market.check_member_count(gateway))?;
+    market.check_dealer_count(Rules { version: RULES_VERSION, proof_scheme: Default::default() })?;
+    market.check_size(None)?;
+    market.get_gateways().iter().try_for_each(|gateway| market.check_member_count(*gateway))?;
     let path = descriptors.layout.get_market_file();
     if path.exists() && *read_json::<Market>(&path)? != *market {
         let reason = "the plan, the members and the instruments give another market; remove it only if no node has run \

@@ -28,10 +28,12 @@ pub struct AddedMember {
     pub descriptor: MemberDescriptor,
     /// The only copy: the gateway stores its hash.
     pub token: Token,
+    /// It may only read, and trade or quote.
+    pub fix_token: Token,
 }
 
-/// Generates a seed, an API key and a token for each of `members`, adds them to the members file of node `gateway`,
-/// and adds their descriptors to `members/<gateway>.json`.
+/// Generates a seed, an API key and two tokens for each of `members`, adds them to the members file of each replica of
+/// `gateway` that is here, and adds their descriptors to `members/<gateway>.json`.
 pub fn add_members(layout: &Layout, gateway: &str, members: &[NewMember]) -> Result<Vec<AddedMember>> {
     check_name(gateway).map_err(|reason| CeremonyError::from_option("gateway", reason))?;
     let config = NodeConfig::load(layout.get_config_file(gateway))?;
@@ -64,21 +66,29 @@ pub fn add_members(layout: &Layout, gateway: &str, members: &[NewMember]) -> Res
         let api_secret = create_key_file(&layout.get_api_key_file(&address.account))?;
         let api_key = SigningKey::from_secret(&api_secret).get_public_key();
         let api_keys = [&[api_key][..], &members_file.operator_keys, &member.api_keys].concat();
+        let fix_token = Token::for_fix_user(&api_secret);
         let hosted_member = HostedMember {
             token_hashes: [&token, &Token::from_api_key(&api_secret)]
                 .map(|token| hash_token(token.expose_text()))
                 .into(),
+            fix_token_hashes: vec![hash_token(fix_token.expose_text())],
             may_challenge: member.may_challenge,
             ..HostedMember::new(member.id.clone(), seed, api_keys)
         };
-        Ok((hosted_member, (signed, AddedMember { descriptor, token })))
+        Ok((hosted_member, (signed, AddedMember { descriptor, token, fix_token })))
     };
     let (hosted_members, (signed_descriptors, added_members)): (Vec<_>, (Vec<_>, Vec<_>)) =
         members.par_iter().map(create_member).collect::<Result<_>>()?;
 
     // The seeds are durable before any descriptor invites a payment to them.
     members_file.members.extend(hosted_members);
-    write_secret_json(members_path, &members_file)?;
+    // The file that was read is written last, so that a repeat after an interruption makes all of them equal.
+    for name in layout.list_processes(gateway).iter().rev() {
+        let path = NodeConfig::load(layout.get_config_file(name))?.members_file;
+        path.iter()
+            .filter(|path| *path == members_path || !path.is_symlink())
+            .try_for_each(|path| write_secret_json(path, &members_file))?;
+    }
     descriptors.extend(signed_descriptors);
     write_secret_json(descriptors_path, &descriptors)?;
     Ok(added_members)

@@ -19,6 +19,7 @@ use vireo_settlement::Marker;
 use vireo_store::Store;
 
 use crate::output::{check_absent, print_json, print_text};
+use crate::progress::create_byte_reporter;
 
 #[derive(clap::Subcommand)]
 pub enum BackupCommand {
@@ -94,7 +95,7 @@ pub fn run_command(command: BackupCommand, check_data: CheckData, prepare_data: 
         BackupCommand::Create { node, output, is_json } => {
             check_absent(&output)?;
             let config = NodeConfig::load(node.config)?;
-            let manifest = create_backup(&config, &output)?;
+            let manifest = create_backup(&config, &output, create_byte_reporter())?;
             // The copy is checked, since a running node may be pruning the original.
             if let Err(error) = check_copy(&config, &output.join(DATA_DIRECTORY), check_data) {
                 fs::remove_dir_all(&output).with_context(|| format!("cannot remove {}", output.display()))?;
@@ -105,8 +106,8 @@ pub fn run_command(command: BackupCommand, check_data: CheckData, prepare_data: 
             print_manifest("Created", &manifest, is_json)
         }
         BackupCommand::Verify { backup, is_json } => {
-            let manifest =
-                verify_backup(&backup).with_context(|| format!("{} is NOT verified", backup.display()))?;
+            let manifest = verify_backup(&backup, create_byte_reporter())
+                .with_context(|| format!("{} is NOT verified", backup.display()))?;
             print_manifest("Verified", &manifest, is_json)
         }
         BackupCommand::Restore { backup, node, is_json } => print_manifest(
@@ -145,7 +146,7 @@ fn check_copy(config: &NodeConfig, data_directory: &Path, check_data: CheckData)
 
 fn restore_node(config: &NodeConfig, backup_directory: &Path, prepare_data: PrepareData) -> Result<Manifest> {
     let (staged, configuration) =
-        (StagedRestore::new(config, backup_directory)?, config.load_configuration()?);
+        (StagedRestore::new(config, backup_directory, create_byte_reporter())?, config.load_configuration()?);
     match config.role {
         Role::Settlement => {
             Store::open(staged.get_directory().join("ledger"), configuration)

@@ -5,8 +5,10 @@ pub mod ceremony;
 pub mod change;
 pub mod console;
 pub mod network;
+mod network_status;
 pub mod node;
 pub mod output;
+pub mod progress;
 pub mod recovery;
 
 use std::{process::ExitCode, sync::LazyLock};

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use vireo_crypto::SigningKey;
-use vireo_deployment::count_ready_nodes;
+use vireo_deployment::request_statuses;
 use vireo_genesis::Layout;
 use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_runtime::{
@@ -170,7 +170,8 @@ async fn check_quorum_lost(config: &NodeConfig, configuration: &Configuration) -
     for node in configuration.list_addresses() {
         addresses.entry(node.key).or_insert_with(|| node.address.clone());
     }
-    let ready_count = count_ready_nodes(addresses, &configuration.settlement_nodes, STATUS_TIMEOUT).await?;
+    let statuses = request_statuses(addresses, &configuration.settlement_nodes, STATUS_TIMEOUT).await?;
+    let ready_count = statuses.values().filter(|status| status.is_ready).count();
     ensure!(
         ready_count + 1 < SETTLEMENT_QUORUM,
         "{ready_count} other settlement nodes are ready, so the ledger needs no recovery; start {} again",

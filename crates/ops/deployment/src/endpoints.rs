@@ -1,6 +1,9 @@
 //! `endpoints.json`: how a client reaches a network.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -8,14 +11,14 @@ use vireo_crypto::{PublicKey, SigningKey};
 use vireo_genesis::{NodeDescriptor, NodeDescriptors};
 use vireo_identity::{MemberId, MemberRole, Token};
 use vireo_protocol::Configuration;
-use vireo_runtime::{FormatVersion, Role, read_json, read_key_file, write_secret_json};
+use vireo_runtime::{FormatVersion, Role, lock_directory, read_json, read_key_file, write_secret_json};
 use vireo_transport::AddressBook;
 
 use crate::{
-    Layout, Profile,
+    Layout, Profile, ReplicaCount, ReplicaEndpoint,
     discovery::{
-        add_hosted_members, add_joined_nodes, apply_address_file, describe_node, list_addressed_nodes,
-        read_node_descriptors, update_front_ends, update_issuers,
+        add_hosted_members, add_joined_nodes, apply_address_file, apply_sites, describe_node,
+        find_current_issuer, list_addressed_nodes, read_node_descriptors, update_front_ends, update_issuers,
     },
 };
 
@@ -27,7 +30,11 @@ pub struct Endpoints {
     pub profile: Profile,
     /// Whether every node runs from this directory, on loopback ports that the launcher replaces if they are taken.
     pub has_movable_ports: bool,
+    /// With `has_movable_ports`: the replicas that the launcher gives each gateway. `None` is the default count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replica_count: Option<ReplicaCount>,
     /// The issuer that the commands of `vireo issuer` address: this directory's own, or else the bond issuer.
+    /// The file names its first node, and [`Endpoints::load`] its current one.
     pub issuer: String,
     /// `None` unless a node of this directory serves the console.
     pub console_url: Option<String>,
@@ -55,8 +62,16 @@ pub struct GatewayEndpoint {
     pub role: MemberRole,
     pub rest_url: String,
     pub token: Token,
+    /// It may only read, and trade or quote. A member that an earlier release has created has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fix_token: Option<Token>,
     /// `host:port`, or empty if the gateway accepts no FIX session.
     pub fix_address: String,
+    /// One for each replica. Only the active one answers.
+    #[serde(default)]
+    pub rest_urls: Vec<String>,
+    #[serde(default)]
+    pub fix_addresses: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,14 +82,20 @@ pub struct NodeEndpoint {
     /// The kind of committee, as a fault scenario names it. Outside the three kinds it equals `role` too.
     pub committee: Role,
     pub key: PublicKey,
-    /// `host:port`.
+    /// `host:port`. The file has that of the first of `replicas`, and [`Endpoints::load`] lists all, with commas.
     pub address: String,
-    /// `None` for a node of another firm.
+    /// `None` for a node of another firm. With `replicas`, it is that of the first one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_url: Option<String>,
     /// The key that commands an issuer, a challenger or a gateway. A gateway's also acts for all of its members.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operator_key_file: Option<PathBuf>,
+    /// `None` if the plan names none, and with `replicas`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
+    /// Empty unless the node is a gateway with several replicas.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replicas: Vec<ReplicaEndpoint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +136,7 @@ impl Endpoints {
             version: FormatVersion,
             profile,
             has_movable_ports: false,
+            replica_count: None,
             issuer: own_issuer.map_or(bond_issuer, |node| &node.name).to_owned(),
             console_url: None,
             nodes: Vec::new(),
@@ -124,8 +146,16 @@ impl Endpoints {
         };
         descriptors.iter().try_for_each(|descriptor| endpoints.insert_node(layout, descriptor))?;
         add_hosted_members(layout, &mut endpoints);
+        apply_sites(layout, &mut endpoints.nodes);
         update_issuers(layout, &mut endpoints)?;
         Ok(endpoints)
+    }
+
+    /// Lists how each of `members` reaches its gateway, with its entry of `tokens`.
+    pub fn list_gateways(&mut self, layout: &Layout, tokens: &HashMap<MemberId, Token>) -> Result<()> {
+        update_front_ends(layout, self)?;
+        self.gateways.iter_mut().for_each(|entry| entry.token = tokens[&entry.member_id].clone());
+        Ok(())
     }
 
     /// Replaces the entry with the same key, if there is one.
@@ -166,7 +196,7 @@ impl Endpoints {
                 .nodes
                 .iter()
                 .find(|node| node.key == descriptor.key)
-                .map(|node| node.address.clone())
+                .map(NodeEndpoint::join_addresses)
             {
                 Some(address) => endpoints.insert_node(layout, &NodeDescriptor { address, ..descriptor })?,
                 None if descriptor.role == Role::Gateway => endpoints.insert_node(layout, &descriptor)?,
@@ -175,8 +205,34 @@ impl Endpoints {
         }
         endpoints.console_url = endpoints.console_url.or(stored_console_url);
         add_hosted_members(layout, &mut endpoints);
+        apply_sites(layout, &mut endpoints.nodes);
         update_front_ends(layout, &mut endpoints)?;
         endpoints.write(layout)
+    }
+
+    /// Records how many replicas the next start of a stopped test network gives each gateway. It removes none.
+    pub fn save_replica_count(directory: &Path, replica_count: ReplicaCount) -> Result<()> {
+        let layout = Layout::new(directory)?;
+        let _lock = lock_directory(directory)?;
+        let mut endpoints = Self::read_stored(&layout)?;
+        for name in endpoints.nodes.iter().filter(|node| node.role == Role::Gateway).map(|node| &node.name) {
+            let Some(process) = layout.list_processes(name).pop() else { continue };
+            let has_replicas = process != *name;
+            match replica_count {
+                ReplicaCount::One => {
+                    ensure!(!has_replicas, "{name} has 3 replicas, but --replica-count is 1")
+                }
+                ReplicaCount::Three => ensure!(
+                    has_replicas || endpoints.has_movable_ports,
+                    "{name} has 1 replica, but --replica-count is 3; run `vireo ceremony add-replicas`"
+                ),
+            }
+        }
+        if endpoints.has_movable_ports && endpoints.replica_count != Some(replica_count) {
+            endpoints.replica_count = Some(replica_count);
+            endpoints.write(&layout)?;
+        }
+        Ok(())
     }
 
     /// Saves the new address of one of the directory's own nodes, if the directory already has a network.
@@ -226,9 +282,16 @@ impl Endpoints {
             Self::refresh_file(&layout)?;
         }
         let mut endpoints = Self::read_stored(&layout)?;
-        add_joined_nodes(&layout, &mut endpoints.nodes);
+        if let Some(configuration) = add_joined_nodes(&layout, &mut endpoints.nodes)
+            && let Some(issuer) =
+                find_current_issuer(&configuration, &endpoints.nodes, endpoints.get_issuer())
+        {
+            endpoints.issuer = issuer.name.clone();
+        }
         apply_address_file(&layout, &mut endpoints.nodes);
+        apply_sites(&layout, &mut endpoints.nodes);
         add_hosted_members(&layout, &mut endpoints);
+        endpoints.nodes.iter_mut().for_each(|node| node.address = node.join_addresses());
         let operator_key_files =
             endpoints.nodes.iter_mut().filter_map(|node| node.operator_key_file.as_mut());
         for key_file in
@@ -248,7 +311,7 @@ impl Endpoints {
     }
 
     pub fn create_address_book(&self) -> AddressBook {
-        self.nodes.iter().map(|node| (node.key, node.address.clone())).collect()
+        self.nodes.iter().map(|node| (node.key, node.join_addresses())).collect()
     }
 
     pub(crate) fn get_node_index(&self, name: &str) -> Result<usize> {

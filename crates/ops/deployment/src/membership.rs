@@ -18,8 +18,16 @@ pub enum Membership {
 }
 
 impl Membership {
-    /// Gateways, issuers and challengers hold no slot, and are always current.
+    /// Gateways and challengers hold no slot, and are always current.
     pub(crate) fn find(configuration: &Configuration, node: &NodeEndpoint) -> Self {
+        if node.role == Role::Issuer {
+            let accounts = configuration.get_accounts();
+            return match accounts.find_issuer_account(&node.key) {
+                Some(account) if accounts.get_issuer_key(account) == node.key => Self::Current,
+                Some(_) => Self::Replaced,
+                None => Self::Candidate,
+            };
+        }
         if !matches!(node.role, Role::Settlement | Role::Decision | Role::Instruction)
             || configuration.settlement_nodes.contains(&node.key)
         {
@@ -39,11 +47,16 @@ impl Membership {
     }
 }
 
-/// Returns the sorted file stems in the subdirectory `name`, which may be absent.
+/// Returns the sorted names of the directories, and the stems of the files, in the subdirectory `name`, which may be absent.
 pub(crate) fn list_file_stems(layout: &Layout, name: &str) -> Vec<String> {
     let paths =
         fs::read_dir(layout.resolve_path(name)).into_iter().flatten().flatten().map(|entry| entry.path());
-    let mut stems: Vec<_> = paths.filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect();
+    let mut stems: Vec<_> = paths
+        .filter_map(|path| {
+            let name = if path.is_dir() { path.file_name() } else { path.file_stem() };
+            Some(name?.to_str()?.to_owned())
+        })
+        .collect();
     stems.sort_unstable();
     stems
 }

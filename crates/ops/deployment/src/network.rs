@@ -8,19 +8,22 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use tokio::task::JoinSet;
+use vireo_genesis::split_process_name;
 use vireo_protocol::Configuration;
 use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
 
 use crate::{
-    Endpoints, Layout, Membership, NodeEndpoint,
+    Endpoints, Layout, Membership, NodeEndpoint, ProcessEndpoint, ReplicaHealth, ReplicaStatuses,
     marker::remove_incomplete_marker,
     membership::load_latest_configuration,
     ports::PortBlock,
     probe::StatusProbe,
     process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
+    sites::join_items,
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -32,7 +35,7 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(60);
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_NAMES_IN_ERROR: usize = 8;
 
-/// What a node has used, over all of its processes that a [`Network`] has seen.
+/// What a node or a replica has used, over all of its starts that a [`Network`] has seen.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeUsage {
     pub name: String,
@@ -77,7 +80,9 @@ impl NodeState {
     }
 }
 
-/// A network on this machine. Dropping it kills the processes that it has started, unless they are detached.
+/// A network on this machine. A method that takes a `name` applies to that process, or to all replicas of that gateway.
+///
+/// Dropping it kills the processes that it has started, unless they are detached.
 pub struct Network {
     layout: Layout,
     endpoints: Endpoints,
@@ -86,11 +91,11 @@ pub struct Network {
     executable: PathBuf,
     /// Whether the processes started from here die with this one.
     is_owner: bool,
-    /// In the order of `endpoints.nodes`.
-    nodes: Vec<Mutex<NodeState>>,
+    /// By the name of each of the processes of `endpoints`.
+    states: BTreeMap<String, Mutex<NodeState>>,
     /// `None` if processes that were already running hold the reservation.
     ports: Option<PortBlock>,
-    /// By node name, for the nodes that start with injected faults.
+    /// By process or node name, for those that start with injected faults.
     faults_files: BTreeMap<String, PathBuf>,
 }
 
@@ -113,7 +118,7 @@ impl Network {
     /// Like [`Network::start`], but once all nodes are ready they keep running until they are stopped.
     pub async fn start_detached(directory: &Path, executable: &Path) -> Result<Self> {
         let (network, ()) = Self::launch(directory, executable, false, |_| Ok(())).await?;
-        network.nodes.iter().for_each(|node| node.lock().process.iter_mut().for_each(Process::detach));
+        network.states.values().for_each(|state| state.lock().process.iter_mut().for_each(Process::detach));
         Ok(network)
     }
 
@@ -125,15 +130,18 @@ impl Network {
         let layout = Layout::new(directory)?;
         let stored_node_count = Endpoints::read_stored(&layout)?.nodes.len();
         let mut processes = Process::find_nodes(&layout)?;
-        let nodes = endpoints.nodes.iter().map(|node| processes.remove(&layout.get_config_file(&node.name)));
-        let nodes = nodes.map(|process| Mutex::new(NodeState { process, ..NodeState::default() })).collect();
+        let create_state = |ProcessEndpoint { name, .. }| {
+            let process = processes.remove(&layout.get_config_file(&name));
+            (name, Mutex::new(NodeState { process, ..NodeState::default() }))
+        };
+        let states = endpoints.list_processes().into_iter().map(create_state).collect();
         Ok(Self {
             layout,
             endpoints,
             stored_node_count,
             executable: std::env::current_exe()?,
             is_owner: false,
-            nodes,
+            states,
             ports: None,
             faults_files: BTreeMap::new(),
         })
@@ -150,21 +158,18 @@ impl Network {
         let mut network = Self { executable: executable.to_owned(), is_owner, ..Self::attach(directory)? };
         remove_incomplete_marker(&network.layout)?;
         if network.endpoints.has_movable_ports
-            && network.nodes.iter().all(|node| node.lock().process.is_none())
+            && network.states.values().all(|state| state.lock().process.is_none())
         {
-            network.ports = Some(PortBlock::reserve_for_network(&network.layout)?);
-            network.endpoints = Endpoints::load(directory)?;
+            let ports = Some(PortBlock::reserve_for_network(&network.layout)?);
+            network = Self { executable: executable.to_owned(), is_owner, ports, ..Self::attach(directory)? };
         }
         let prepared = prepare(&mut network)?;
-        let memberships = network.list_memberships()?;
-        for ((node, state), membership) in
-            std::iter::zip(&network.endpoints.nodes, &network.nodes).zip(memberships)
-        {
-            let mut state = state.lock();
+        for ProcessEndpoint { name, .. } in network.list_current_processes()? {
+            let mut state = network.states[&name].lock();
             match state.get_running_process() {
                 Some(process) => process.send_signal(Signal::CONT)?,
-                None if network.is_remote(&node.name) || membership != Membership::Current => {}
-                None => state.process = Some(network.spawn_node(&node.name)?),
+                None if network.is_remote(&name) => {}
+                None => state.process = Some(network.spawn_node(&name)?),
             }
         }
         network.wait_until_ready().await?;
@@ -173,12 +178,14 @@ impl Network {
 
     /// Returns whether node `name` runs from another directory, so that only its answers show its state.
     pub fn is_remote(&self, name: &str) -> bool {
-        let is_added = || self.endpoints.nodes[self.stored_node_count..].iter().any(|node| node.name == name);
+        let node_name = split_process_name(name).0;
+        let is_added =
+            || self.endpoints.nodes[self.stored_node_count..].iter().any(|node| node.name == node_name);
         (!self.endpoints.has_movable_ports || is_added()) && !self.layout.has_node(name)
     }
 
     fn spawn_node(&self, name: &str) -> Result<Process> {
-        let faults_file = self.faults_files.get(name);
+        let faults_file = self.faults_files.get(name).or(self.faults_files.get(split_process_name(name).0));
         let subcommand = if faults_file.is_some() { FAULTY_NODE_SUBCOMMAND } else { NODE_SUBCOMMAND };
         let mut command = create_command(&self.executable, &[subcommand], &self.layout, name, self.is_owner)?;
         if let Some(path) = faults_file {
@@ -209,7 +216,8 @@ impl Network {
         Ok(read_json(self.layout.get_addresses_file())?)
     }
 
-    /// Waits until every current node that runs on this machine reports that it is ready. Fails as soon as one exits.
+    /// Waits until every current node that runs on this machine reports that it is ready, and each replica that does
+    /// could take over. Fails as soon as one exits.
     pub async fn wait_until_ready(&self) -> Result<()> {
         self.wait_for_height(0).await
     }
@@ -220,19 +228,18 @@ impl Network {
             |status: &Status| status.is_ready && status.height.is_none_or(|height| height >= min_height);
         let deadline = Instant::now() + READY_TIMEOUT;
         let mut probe = StatusProbe::start(self.endpoints.create_address_book()).await?;
-        let memberships = self.list_memberships()?;
+        let mut processes = self.list_current_processes()?;
         loop {
             self.check_processes()?;
-            let (keys, names): (Vec<_>, Vec<_>) = std::iter::zip(&self.endpoints.nodes, &self.nodes)
-                .zip(&memberships)
-                .filter(|((_, state), membership)| {
-                    **membership == Membership::Current && state.lock().process.is_some()
-                })
-                .filter(|((node, _), _)| !probe.get_status(&node.key).as_ref().is_some_and(is_ready))
-                .map(|((node, _), _)| (node.key, node.name.as_str()))
-                .unzip();
+            let mut pending_nodes: Vec<_> = (processes.iter())
+                .filter(|process| self.states[&process.name].lock().process.is_some())
+                .filter(|process| !probe.get_status(&process.node.key).as_ref().is_some_and(is_ready))
+                .map(|process| (process.node.key, process.node.name.as_str()))
+                .collect();
+            pending_nodes.dedup();
+            let (keys, names): (Vec<_>, Vec<_>) = pending_nodes.into_iter().unzip();
             if keys.is_empty() {
-                return Ok(());
+                break;
             }
             ensure!(
                 Instant::now() < deadline,
@@ -242,28 +249,58 @@ impl Network {
             );
             probe.request_statuses(&keys, READY_POLL_INTERVAL, is_ready).await;
         }
+        processes.retain(|process| {
+            process.replica_index.is_some() && self.states[&process.name].lock().process.is_some()
+        });
+        self.wait_for_replicas(&processes).await.map(drop)
+    }
+
+    /// Waits until each of `replicas` that can be observed votes and has caught up.
+    pub(crate) async fn wait_for_replicas(
+        &self,
+        replicas: &[ProcessEndpoint<'_>],
+    ) -> Result<ReplicaStatuses> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        let mut gateways: Vec<_> = replicas.iter().map(|replica| replica.node).collect();
+        gateways.dedup_by_key(|gateway| gateway.key);
+        loop {
+            self.check_processes()?;
+            let statuses = ReplicaStatuses::fetch(gateways.iter().copied()).await;
+            let describe_pending = |replica: &ProcessEndpoint| {
+                let health = statuses.get_health(replica);
+                let is_pending = !health.is_current() && health != ReplicaHealth::Unknown;
+                let obstacle =
+                    statuses.get_obstacle(replica).map(|text| format!(" ({text})")).unwrap_or_default();
+                is_pending.then(|| format!("{} is {}{obstacle}", replica.name, <&str>::from(health)))
+            };
+            let descriptions: Vec<_> = replicas.iter().filter_map(describe_pending).collect();
+            if descriptions.is_empty() {
+                return Ok(statuses);
+            }
+            ensure!(Instant::now() < deadline, "after {READY_TIMEOUT:?}, {}", join_items(&descriptions));
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
     }
 
     /// Asks each node for its status, in the order of [`Endpoints::nodes`]. `None` means no answer in time.
     pub async fn request_statuses(&self) -> Result<Vec<Option<Status>>> {
         let mut probe = StatusProbe::start(self.endpoints.create_address_book()).await?;
-        let running_keys: Vec<_> = std::iter::zip(&self.endpoints.nodes, &self.nodes)
-            .filter(|(node, state)| {
-                state.lock().get_running_process().is_some() || self.is_remote(&node.name)
-            })
-            .map(|(node, _)| node.key)
+        let mut running_keys: Vec<_> = (self.endpoints.list_processes().iter())
+            .filter(|process| self.can_answer(&process.name))
+            .map(|process| process.node.key)
             .collect();
+        running_keys.dedup();
         probe.request_statuses(&running_keys, STATUS_TIMEOUT, |_| true).await;
         Ok(self.endpoints.nodes.iter().map(|node| probe.get_status(&node.key)).collect())
     }
 
     /// Fails, with the end of the node's log, if a node has exited other than on request.
     pub fn check_processes(&self) -> Result<()> {
-        for (node, state) in std::iter::zip(&self.endpoints.nodes, &self.nodes) {
-            let mut state = state.lock();
+        for ProcessEndpoint { name, node, .. } in self.endpoints.list_processes() {
+            let mut state = self.states[&name].lock();
             if let Some(process) = state.process.as_ref().filter(|process| process.has_exited()) {
                 if !self.is_exit_expected(node) {
-                    return Err(create_exit_error(&self.layout, &node.name, process));
+                    return Err(create_exit_error(&self.layout, &name, process));
                 }
                 state.end_process()?;
             }
@@ -271,10 +308,78 @@ impl Network {
         Ok(())
     }
 
+    /// Reads the genesis file, with every change that the directory or one of its nodes has saved.
+    pub fn load_latest_configuration(&self) -> Result<Arc<Configuration>> {
+        Ok(load_latest_configuration(&self.layout)?)
+    }
+
     /// Returns each node's membership as far as the saved changes show, in the order of [`Endpoints::nodes`].
     pub fn list_memberships(&self) -> Result<Vec<Membership>> {
         let configuration = load_latest_configuration(&self.layout)?;
         Ok(self.endpoints.nodes.iter().map(|node| Membership::find(&configuration, node)).collect())
+    }
+
+    fn list_current_processes(&self) -> Result<Vec<ProcessEndpoint<'_>>> {
+        let nodes = std::iter::zip(&self.endpoints.nodes, self.list_memberships()?);
+        let current_nodes = nodes.filter(|(_, membership)| *membership == Membership::Current);
+        Ok(current_nodes.flat_map(|(node, _)| node.list_processes()).collect())
+    }
+
+    fn select_states(&self, name: &str) -> Result<Vec<(String, &Mutex<NodeState>)>> {
+        let names = self.endpoints.select_processes(name)?.into_iter().map(|process| process.name);
+        Ok(names.map(|name| (name.clone(), &self.states[&name])).collect())
+    }
+
+    fn filter_states(&self, names: &BTreeSet<String>) -> impl Iterator<Item = (&String, &Mutex<NodeState>)> {
+        self.states
+            .iter()
+            .filter(|(name, _)| names.contains(*name) || names.contains(split_process_name(name).0))
+    }
+
+    /// Returns whether the process `name` runs, or may run elsewhere.
+    fn can_answer(&self, name: &str) -> bool {
+        self.states[name].lock().get_running_process().is_some() || self.is_remote(name)
+    }
+
+    /// Returns the data directory of each process of `name`.
+    pub fn list_data_directories(&self, name: &str) -> Result<Vec<PathBuf>> {
+        let processes = self.endpoints.select_processes(name)?;
+        Ok(processes.iter().map(|process| self.layout.get_data_directory(&process.name)).collect())
+    }
+
+    /// Returns the name of the first process of `gateway` that answers a call, or `None` after [`STATUS_TIMEOUT`].
+    pub async fn find_active_replica(&self, gateway: &str) -> Result<Option<String>> {
+        let mut probes = JoinSet::new();
+        for ProcessEndpoint { name, node, address, .. } in self.endpoints.select_processes(gateway)? {
+            if self.can_answer(&name) {
+                let key = node.key;
+                let mut probe = StatusProbe::start([(key, address.to_owned())].into_iter().collect()).await?;
+                probes.spawn(async move {
+                    let deadline = Instant::now() + STATUS_TIMEOUT;
+                    while probe.get_status(&key).is_none() && Instant::now() < deadline {
+                        probe.request_statuses(&[key], READY_POLL_INTERVAL, |_| true).await;
+                    }
+                    probe.get_status(&key).map(|_| name)
+                });
+            }
+        }
+        while let Some(result) = probes.join_next().await {
+            if let Some(name) = result? {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn wait_for_active_replica(&self, gateway: &str) -> Result<String> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        loop {
+            if let Some(name) = self.find_active_replica(gateway).await? {
+                return Ok(name);
+            }
+            ensure!(Instant::now() < deadline, "{gateway} has no active replica after {READY_TIMEOUT:?}");
+            tokio::time::sleep(READY_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns whether `node` is a replaced settlement node, which exits by itself.
@@ -291,13 +396,14 @@ impl Network {
 
     /// Blocks until SIGSTOP has taken effect, after which the node's files do not change.
     pub fn wait_until_paused(&self, name: &str) -> Result<()> {
-        let state = self.nodes[self.endpoints.get_node_index(name)?].lock();
         let deadline = Instant::now() + PAUSE_TIMEOUT;
-        while !state.get_running_process().with_context(|| format!("{name} is not running"))?.is_paused()? {
-            ensure!(Instant::now() < deadline, "{name} has not paused in {PAUSE_TIMEOUT:?}");
-            std::thread::sleep(PAUSE_POLL_INTERVAL);
-        }
-        Ok(())
+        self.for_each_running_process(name, |process| {
+            while !process.is_paused()? {
+                ensure!(Instant::now() < deadline, "{name} has not paused in {PAUSE_TIMEOUT:?}");
+                std::thread::sleep(PAUSE_POLL_INTERVAL);
+            }
+            Ok(())
+        })
     }
 
     /// Sends SIGCONT.
@@ -306,58 +412,55 @@ impl Network {
     }
 
     fn signal_node(&self, name: &str, signal: Signal) -> Result<()> {
-        let state = self.nodes[self.endpoints.get_node_index(name)?].lock();
-        state.get_running_process().with_context(|| format!("{name} is not running"))?.send_signal(signal)
+        self.for_each_running_process(name, |process| process.send_signal(signal))
     }
 
-    /// Sends SIGKILL and waits for the exit, after which the node's data directory may be changed.
+    /// Fails if no process of `name` is running.
+    fn for_each_running_process(&self, name: &str, action: impl Fn(&Process) -> Result<()>) -> Result<()> {
+        let states: Vec<_> = self.select_states(name)?.into_iter().map(|(_, state)| state.lock()).collect();
+        let processes: Vec<_> = states.iter().filter_map(|state| state.get_running_process()).collect();
+        ensure!(!processes.is_empty(), "{name} is not running");
+        processes.into_iter().try_for_each(action)
+    }
+
+    /// Sends SIGKILL and waits for the exit, after which the node's data directories may be changed.
     pub fn kill_node(&self, name: &str) -> Result<()> {
-        self.nodes[self.endpoints.get_node_index(name)?].lock().end_process()
+        kill_processes(self.select_states(name)?.into_iter().map(|(_, state)| state))
     }
 
     /// Like [`Self::kill_node`], but signals every node before it waits for any. Fails if one has crashed earlier.
     pub fn kill_nodes(&self, names: &BTreeSet<String>) -> Result<()> {
-        let mut states = Vec::new();
-        for (node, state) in std::iter::zip(&self.endpoints.nodes, &self.nodes) {
-            if names.contains(&node.name) {
-                let mut state = state.lock();
-                if let Some(process) = state.process.as_ref().filter(|process| process.has_exited()) {
-                    return Err(create_exit_error(&self.layout, &node.name, process));
-                }
-                state.update_usage();
-                states.push(state);
+        for (name, state) in self.filter_states(names) {
+            if let Some(process) = state.lock().process.as_ref().filter(|process| process.has_exited()) {
+                return Err(create_exit_error(&self.layout, name, process));
             }
         }
-        let mut processes = states.iter().filter_map(|state| state.process.as_ref());
-        processes.try_for_each(|process| process.send_signal(Signal::KILL))?;
-        states.iter_mut().try_for_each(|state| state.end_process())
+        kill_processes(self.filter_states(names).map(|(_, state)| state))
     }
 
     /// Starts the node on its data directory, after killing it if it is running. Does not wait until it is ready.
     pub fn restart_node(&self, name: &str) -> Result<()> {
-        let mut state = self.nodes[self.endpoints.get_node_index(name)?].lock();
-        state.end_process()?;
-        let process = state.process.insert(self.spawn_node(name)?);
-        if !self.is_owner {
-            process.detach();
+        self.kill_node(name)?;
+        for (name, state) in self.select_states(name)? {
+            let mut process = self.spawn_node(&name)?;
+            if !self.is_owner {
+                process.detach();
+            }
+            state.lock().process = Some(process);
         }
         Ok(())
     }
 
-    /// Returns the names of the current nodes that run from this directory. Fails if systemd runs one, since a restart
-    /// from here would take it out of its unit.
-    pub fn list_restartable_nodes(&self) -> Result<Vec<&str>> {
+    /// Returns the current processes that run from this directory. Fails if systemd runs one, since a restart from
+    /// here would take it out of its unit.
+    pub(crate) fn list_restartable_processes(&self) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for ((node, state), membership) in
-            std::iter::zip(&self.endpoints.nodes, &self.nodes).zip(self.list_memberships()?)
-        {
-            if let Some(process) =
-                state.lock().get_running_process().filter(|_| membership == Membership::Current)
-            {
+        for ProcessEndpoint { name, .. } in self.list_current_processes()? {
+            if let Some(process) = self.states[&name].lock().get_running_process() {
                 if let Some(service) = process.find_service() {
-                    bail!("{} runs under systemd; use `systemctl restart {service}`", node.name);
+                    bail!("{name} runs under systemd; use `systemctl restart {service}`");
                 }
-                names.push(node.name.as_str());
+                names.push(name);
             }
         }
         Ok(names)
@@ -365,33 +468,47 @@ impl Network {
 
     /// Sends SIGTERM, and blocks until the node has exited.
     pub fn stop_node(&self, name: &str) -> Result<()> {
-        stop_processes(std::slice::from_ref(&self.nodes[self.endpoints.get_node_index(name)?])).map(drop)
+        stop_processes(self.select_states(name)?.into_iter().map(|(_, state)| state)).map(drop)
     }
 
-    /// Returns each node's usage so far, in the order of [`Endpoints::nodes`]. It also works after [`Self::stop`].
+    /// Like [`Self::stop_node`], but signals every node before it waits for any.
+    pub fn stop_nodes(&self, names: &BTreeSet<String>) -> Result<()> {
+        stop_processes(self.filter_states(names).map(|(_, state)| state)).map(drop)
+    }
+
+    /// Returns the usage so far, in the order of [`Endpoints::list_processes`]. It also works after [`Self::stop`].
     pub fn measure_usage(&self) -> Vec<NodeUsage> {
-        let measure_node = |(node, state): (&NodeEndpoint, &Mutex<NodeState>)| {
-            let mut state = state.lock();
+        let measure_process = |ProcessEndpoint { name, node, .. }| {
+            let mut state = self.states[&name].lock();
             state.update_usage();
             NodeUsage {
-                name: node.name.clone(),
+                name,
                 role: node.role,
                 process_id: state.get_running_process().map(Process::get_id),
                 cpu_time: state.earlier_cpu_time + state.current_cpu_time,
                 peak_memory_bytes: state.peak_memory_bytes,
             }
         };
-        std::iter::zip(&self.endpoints.nodes, &self.nodes).map(measure_node).collect()
+        self.endpoints.list_processes().into_iter().map(measure_process).collect()
     }
 
     /// Stops every node, paused ones included, and blocks until all have exited. Returns how many were running.
     pub fn stop(&self) -> Result<usize> {
-        stop_processes(&self.nodes)
+        stop_processes(self.states.values())
     }
 }
 
-fn stop_processes(nodes: &[Mutex<NodeState>]) -> Result<usize> {
-    let mut states: Vec<_> = nodes.iter().map(Mutex::lock).collect();
+/// Signals every process before it waits for any.
+fn kill_processes<'a>(states: impl IntoIterator<Item = &'a Mutex<NodeState>>) -> Result<()> {
+    let mut states: Vec<_> = states.into_iter().map(Mutex::lock).collect();
+    states.iter_mut().for_each(|state| state.update_usage());
+    let mut processes = states.iter().filter_map(|state| state.process.as_ref());
+    processes.try_for_each(|process| process.send_signal(Signal::KILL))?;
+    states.iter_mut().try_for_each(|state| state.end_process())
+}
+
+fn stop_processes<'a>(states: impl IntoIterator<Item = &'a Mutex<NodeState>>) -> Result<usize> {
+    let mut states: Vec<_> = states.into_iter().map(Mutex::lock).collect();
     states.iter_mut().for_each(|state| state.update_usage());
     let processes: Vec<_> = states.iter().filter_map(|state| state.get_running_process()).collect();
     for process in &processes {

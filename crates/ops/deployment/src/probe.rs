@@ -15,29 +15,28 @@ use vireo_protocol::wire::Envelope;
 use vireo_runtime::{Status, StatusRequest};
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
-/// Returns how many of the nodes with `keys` answer within `timeout` that they are ready.
-pub async fn count_ready_nodes(
+/// Returns the status of each node among `keys` that answers within `timeout`.
+pub async fn request_statuses(
     addresses: AddressBook,
     keys: &[PublicKey],
     timeout: Duration,
-) -> Result<usize> {
-    let StatusProbe { endpoint, mut events, .. } = StatusProbe::start(addresses).await?;
+) -> Result<HashMap<PublicKey, Status>> {
+    let StatusProbe { endpoint, mut events, mut statuses } = StatusProbe::start(addresses).await?;
     keys.iter().for_each(|&key| endpoint.send(Envelope::new(key, &StatusRequest)));
-    let (mut pending_keys, mut ready_count) = (HashSet::<_>::from_iter(keys.iter().copied()), 0);
-    let deadline = Instant::now() + timeout;
+    let (mut pending_keys, deadline) =
+        (HashSet::<_>::from_iter(keys.iter().copied()), Instant::now() + timeout);
     while !pending_keys.is_empty()
         && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
     {
-        let (key, is_ready) = match event {
-            TransportEvent::Message(envelope) => {
-                (envelope.peer, envelope.decode().is_ok_and(|status: Status| status.is_ready))
-            }
-            TransportEvent::Disconnected(key) => (key, false),
+        let (key, status) = match event {
+            TransportEvent::Message(envelope) => (envelope.peer, envelope.decode().ok()),
+            TransportEvent::Disconnected(key) => (key, None),
             TransportEvent::Connected(_) => continue,
         };
-        ready_count += usize::from(pending_keys.remove(&key) && is_ready);
+        pending_keys.remove(&key);
+        statuses.extend(status.map(|status| (key, status)));
     }
-    Ok(ready_count)
+    Ok(statuses)
 }
 
 pub(crate) struct StatusProbe {

@@ -21,16 +21,16 @@ const OPERATOR_COUNT: usize = 5;
 const OPERATOR_THRESHOLD: u8 = 3;
 /// Key generation takes one port of a block for each instruction node.
 const MAX_CUSTOM_VENUES: usize = 36;
-const MAX_CUSTOM_GATEWAYS: usize = 64;
+const MAX_CUSTOM_GATEWAYS: usize = 128;
 
 /// The size of a network. Its text is `small`, `full`, or three counts such as `6x40x16`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Profile {
-    /// 49 processes: 2 venues, 2 dealer gateways and 1 client gateway.
+    /// 49 nodes in 55 processes: 2 venues, 2 dealer gateways and 1 client gateway.
     #[default]
     Small,
-    /// 243 processes: 12 venues, 40 dealer gateways and 16 client gateways.
+    /// 243 nodes in 355 processes: 12 venues, 40 dealer gateways and 16 client gateways.
     Full,
     Custom {
         venue_count: usize,
@@ -168,6 +168,7 @@ impl Profile {
             is_test_network: false,
             venues: (0..self.get_venue_count()).map(create_venue).collect(),
             parameters,
+            sites: Default::default(),
         }
     }
 

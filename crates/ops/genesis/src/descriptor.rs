@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vireo_crypto::{Digest, PublicKey, Signature, SigningKey, hash};
 use vireo_identity::{Address, EncryptionKey, Member, MemberId, MemberRole};
 use vireo_protocol::limits::VENUE_COMMITTEE_SIZE;
-use vireo_runtime::{Role, read_json};
+use vireo_runtime::{REPLICA_COUNT, Role, read_json};
 
 use crate::error::{CeremonyError, Result};
 
@@ -112,7 +112,7 @@ pub struct NodeDescriptor {
     pub name: String,
     pub role: Role,
     pub key: PublicKey,
-    /// The `host:port` at which other nodes reach this one.
+    /// The `host:port` at which other nodes reach this one. A gateway may list one for each replica, with commas.
     pub address: String,
     /// For a settlement node: the `host:port` of its consensus links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -131,7 +131,19 @@ impl Descriptor for NodeDescriptor {
 
     fn check_fields(&self) -> Result<(), String> {
         check_name(&self.name)?;
-        split_address("address", &self.address)?;
+        let addresses: Vec<_> = self.address.split(',').collect();
+        addresses.iter().try_for_each(|address| split_address("address", address).map(drop))?;
+        let list_length = match self.role {
+            Role::Gateway => REPLICA_COUNT.into(),
+            Role::Issuer => 2,
+            _ => 1,
+        };
+        if ![1, list_length].contains(&addresses.len()) {
+            return Err(format!(
+                "address must be one host:port, {REPLICA_COUNT} for a gateway's replicas or 2 for an issuer and its standby, got {:?}",
+                self.address
+            ));
+        }
         self.consensus_address
             .as_ref()
             .map(|address| split_address("consensus_address", address))

@@ -46,7 +46,7 @@ impl NodeDescriptors {
             }
         }
         for NodeDescriptor { name, address, consensus_address, .. } in &nodes {
-            for address in [address].into_iter().chain(consensus_address) {
+            for address in address.split(',').chain(consensus_address.as_deref()) {
                 if let Some(other) = names_by_address.insert(address, name) {
                     return Err(create_error(name, format!("{address} is also an address of {other}")));
                 }

@@ -8,6 +8,7 @@
 //! endpoints.json                   how the commands of `vireo` reach the network
 //! keys/                            operator, bond account and API keys
 //! nodes/<name>/                    config.toml, node.key, data/, and members.json or key_share.json
+//! nodes/<gateway>.<index>/         the same for replicas 1 and 2 of a gateway
 //! ```
 
 use std::{
@@ -16,8 +17,9 @@ use std::{
 };
 
 use vireo_crypto::PublicKey;
-use vireo_runtime::NodeConfig;
-use vireo_runtime::{FileError, create_private_directory};
+use vireo_runtime::{FileError, NodeConfig, REPLICA_COUNT, create_private_directory};
+
+use crate::{format_replica_name, split_process_name};
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -130,8 +132,29 @@ impl Layout {
         self.get_key_file(&format!("member-{account:.24}"))
     }
 
+    /// `name` is that of a process or a node. A gateway's name selects the first of its replicas that is here.
     pub fn get_node_directory(&self, name: &str) -> PathBuf {
-        self.resolve_path(Self::NODES_DIRECTORY).join(name)
+        let get_path = |name: &str| self.resolve_path(Self::NODES_DIRECTORY).join(name);
+        match split_process_name(name) {
+            (gateway, Some(0)) => get_path(gateway),
+            (_, None) if !get_path(name).exists() => (1..REPLICA_COUNT)
+                .map(|index| get_path(&format_replica_name(name, index)))
+                .find(|path| path.exists())
+                .unwrap_or_else(|| get_path(name)),
+            _ => get_path(name),
+        }
+    }
+
+    /// Returns the names of the processes of node `name` whose files this directory holds.
+    pub fn list_processes(&self, name: &str) -> Vec<String> {
+        let config = NodeConfig::load(self.get_config_file(name));
+        let mut names = if config.is_ok_and(|config| config.replica_index.is_some()) {
+            (0..REPLICA_COUNT).map(|index| format_replica_name(name, index)).collect()
+        } else {
+            vec![name.to_owned()]
+        };
+        names.retain(|name| self.has_node(name));
+        names
     }
 
     /// Returns the node's configured `data_directory`, or the default one if it has no configuration here.

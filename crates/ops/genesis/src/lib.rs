@@ -8,6 +8,7 @@ mod genesis;
 mod layout;
 mod node;
 mod plan;
+mod replicas;
 
 pub use descriptor::*;
 pub use error::CeremonyError;
@@ -15,3 +16,7 @@ pub use genesis::{NodeDescriptors, assemble_venue, compute_file_digest};
 pub use layout::Layout;
 pub use node::*;
 pub use plan::{Plan, VenuePlan, check_test_network};
+pub use replicas::{
+    ReplicaLinks, ReplicaPlacement, add_replicas, copy_tls_files, format_replica_name, is_first_on_host,
+    split_process_name,
+};

@@ -7,21 +7,26 @@ use std::{
 
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_identity::EncryptionKey;
-use vireo_runtime::{NodeConfig, Role, lock_directory, read_toml, write_json, write_key_file, write_toml};
+use vireo_runtime::{
+    NodeConfig, Role, lock_directory, read_key_file, read_toml, write_json, write_key_file, write_toml,
+};
 
 use crate::{
     Descriptor, KeyDescriptor, KeyPurpose, Layout, NodeDescriptor, Signed,
     descriptor::{check_name, split_address},
     error::{CeremonyError, Result},
+    split_process_name,
 };
 
-const KEY_FILE: &str = "node.key";
-const MEMBERS_FILE: &str = "members.json";
+pub(crate) const KEY_FILE: &str = "node.key";
+pub(crate) const MEMBERS_FILE: &str = "members.json";
+const ACCOUNT_KEY_FILE: &str = "account.key";
 const KEY_SHARE_FILE: &str = "key_share.json";
 
 /// Where other nodes reach a node. It listens on the same ports: on all interfaces, unless the host is loopback.
 #[derive(Clone, Debug)]
 pub struct NodeAddresses {
+    /// For a gateway, it may list one address for each replica, separated by commas.
     pub address: String,
     /// For a settlement node.
     pub consensus_address: Option<String>,
@@ -82,7 +87,7 @@ pub fn create_node<Roles: PlaintextRoles>(
     let NodeOptions { ref name, role, ref addresses } = *options;
     let secret = generate_secret();
     let descriptor = describe_node::<Roles>(name, role, addresses, &secret)?;
-    let (listen_address, consensus_listen_address) = derive_listen_addresses(addresses)?;
+    let (listen_address, consensus_listen_address) = derive_listen_addresses(addresses, None)?;
     let command_secret =
         matches!(role, Role::Gateway | Role::Issuer | Role::Challenger).then(generate_secret);
     let command_key = command_secret.as_ref().map(|secret| SigningKey::from_secret(secret).get_public_key());
@@ -119,36 +124,75 @@ pub fn create_node<Roles: PlaintextRoles>(
     publish_node(layout, descriptor, &secret)
 }
 
+/// Like [`create_node`], for an issuer's node with a new key. It gets a copy of the account key of `predecessor`.
+pub fn create_issuer_successor<Roles: PlaintextRoles>(
+    layout: &Layout,
+    options: &NodeOptions,
+    predecessor: &str,
+    adjust_config: impl FnOnce(&mut NodeConfig),
+) -> Result<NodeDescriptor> {
+    check_name(predecessor).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let previous_config = NodeConfig::load(layout.get_config_file(predecessor))?;
+    for (name, role) in [(predecessor, previous_config.role), (options.name.as_str(), options.role)] {
+        if role != Role::Issuer {
+            let reason = format!("--replaces requires role issuer, but {name} has role {role}");
+            return Err(CeremonyError::from_option("node", reason));
+        }
+    }
+    let account_secret = read_key_file(previous_config.account_key_file.unwrap_or(previous_config.key_file))?;
+    let descriptor = create_node::<Roles>(layout, options, |config| {
+        adjust_config(config);
+        config.account_key_file = Some(ACCOUNT_KEY_FILE.into());
+    })?;
+    write_key_file(layout.get_node_directory(&options.name).join(ACCOUNT_KEY_FILE), &account_secret)?;
+    Ok(descriptor)
+}
+
 /// Gives node `name` other addresses, and signs a new descriptor. Its key, and so the network id, stay the same.
 pub fn move_node<Roles: PlaintextRoles>(
     layout: &Layout,
     name: &str,
     addresses: &NodeAddresses,
-    adjust_config: impl FnOnce(&mut NodeConfig),
+    adjust_config: impl Fn(&mut NodeConfig),
 ) -> Result<NodeDescriptor> {
     check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
     let stored_config = NodeConfig::load(layout.get_config_file(name))?;
-    let (secret, listen_addresses) = (stored_config.load_secret()?, derive_listen_addresses(addresses)?);
+    let secret = stored_config.load_secret()?;
     let descriptor = describe_node::<Roles>(name, stored_config.role, addresses, &secret)?;
-    configure_node(layout, name, |config| {
-        (config.listen_address, config.consensus_listen_address) = listen_addresses;
+    edit_configs(layout, name, |config| {
+        (config.listen_address, config.consensus_listen_address) =
+            derive_listen_addresses(addresses, config.replica_index)?;
         adjust_config(config);
+        Ok(())
     })?;
     publish_node(layout, descriptor, &secret)
 }
 
-/// Rewrites the configuration of node `name`, unless the result is invalid.
-pub fn configure_node(
-    layout: &Layout,
-    name: &str,
-    adjust_config: impl FnOnce(&mut NodeConfig),
-) -> Result<()> {
-    check_name(name).map_err(|reason| CeremonyError::from_option("node", reason))?;
-    let path = layout.get_config_file(name);
-    let mut config: NodeConfig = read_toml(&path)?;
-    adjust_config(&mut config);
-    config.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
-    Ok(write_toml(&path, &config)?)
+/// Rewrites the configuration of the process `name`, or of each process of the node `name` that is here.
+pub fn configure_node(layout: &Layout, name: &str, adjust_config: impl Fn(&mut NodeConfig)) -> Result<()> {
+    edit_configs(layout, name, |config| {
+        adjust_config(config);
+        Ok(())
+    })
+}
+
+/// Writes nothing if any result is invalid.
+fn edit_configs(layout: &Layout, name: &str, edit: impl Fn(&mut NodeConfig) -> Result<()>) -> Result<()> {
+    let (node, replica_index) = split_process_name(name);
+    check_name(node).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let mut names = layout.list_processes(node);
+    if replica_index.is_some() || names.is_empty() {
+        names = vec![name.to_owned()];
+    }
+    let edit_config = |name: String| {
+        let path = layout.get_config_file(&name);
+        let mut config: NodeConfig = read_toml(&path)?;
+        edit(&mut config)?;
+        config.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
+        Ok((path, config))
+    };
+    let configs = names.into_iter().map(edit_config).collect::<Result<Vec<_>>>()?;
+    Ok(configs.iter().try_for_each(|(path, config)| write_toml(path, config))?)
 }
 
 fn describe_node<Roles: PlaintextRoles>(
@@ -175,19 +219,25 @@ fn publish_node(layout: &Layout, descriptor: NodeDescriptor, secret: &Secret) ->
     Ok(descriptor)
 }
 
-fn derive_listen_addresses(addresses: &NodeAddresses) -> Result<(SocketAddr, Option<SocketAddr>)> {
-    let derive_address = |address: &String| {
-        let (_, port) =
-            split_address("address", address).map_err(|reason| CeremonyError::from_option("node", reason))?;
-        let interface: IpAddr = match address.parse::<SocketAddr>() {
-            Ok(address) if address.ip().is_loopback() => address.ip(),
-            Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            Ok(SocketAddr::V4(_)) | Err(_) => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        Ok::<_, CeremonyError>(SocketAddr::new(interface, port))
+/// Returns where a process listens that others reach at `address`: on all interfaces, unless the host is loopback.
+pub(crate) fn derive_listen_address(address: &str) -> Result<SocketAddr> {
+    let (_, port) =
+        split_address("address", address).map_err(|reason| CeremonyError::from_option("node", reason))?;
+    let interface: IpAddr = match address.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address.ip(),
+        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(SocketAddr::V4(_)) | Err(_) => Ipv4Addr::UNSPECIFIED.into(),
     };
-    Ok((
-        derive_address(&addresses.address)?,
-        addresses.consensus_address.as_ref().map(derive_address).transpose()?,
-    ))
+    Ok(SocketAddr::new(interface, port))
+}
+
+/// Replicas that have a single address share it, since only the active one listens.
+fn derive_listen_addresses(
+    addresses: &NodeAddresses,
+    replica_index: Option<u8>,
+) -> Result<(SocketAddr, Option<SocketAddr>)> {
+    let address =
+        addresses.address.split(',').cycle().nth(replica_index.unwrap_or(0).into()).unwrap_or_default();
+    let consensus_address = addresses.consensus_address.as_deref().map(derive_listen_address);
+    Ok((derive_listen_address(address)?, consensus_address.transpose()?))
 }

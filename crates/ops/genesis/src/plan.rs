@@ -1,18 +1,22 @@
 //! `plan.toml`: who holds each slot, and the network's parameters. It is agreed before any key exists.
 
-use std::{collections::HashSet, path::Path};
+use std::{
+    collections::{BTreeMap, HashSet},
+    path::Path,
+};
 
 use serde::{Deserialize, Serialize};
 use vireo_protocol::{
     Parameters,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
 };
-use vireo_runtime::{FormatVersion, NodeConfig, Role, read_toml};
+use vireo_runtime::{FormatVersion, NodeConfig, REPLICA_COUNT, Role, read_toml};
 
 use crate::{
     KeyPurpose, Layout,
     descriptor::check_name,
     error::{CeremonyError, Result},
+    split_process_name,
 };
 
 /// Each string is the name of a descriptor.
@@ -40,6 +44,10 @@ pub struct Plan {
     pub is_test_network: bool,
     pub parameters: Parameters,
     pub venues: Vec<VenuePlan>,
+    /// The processes at each site: nodes by their names, and replicas as `<gateway>.<index>`. It is not part of the
+    /// genesis, so it can change, and can name nodes that have joined since.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sites: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,11 +86,32 @@ impl Plan {
                 return Err(format!("name {name} occurs twice"));
             }
         }
+        self.check_sites()?;
         if !self.issuers.contains(&self.bond_issuer) {
             return Err(format!("bond_issuer {:?} is not one of issuers", self.bond_issuer));
         }
         if !self.is_test_network {
             self.parameters.check_windows().map_err(|error| error.to_string())?;
+        }
+        Ok(())
+    }
+
+    fn check_sites(&self) -> Result<(), String> {
+        let mut sites_by_process = BTreeMap::new();
+        for (site, names) in &self.sites {
+            check_name(site).map_err(|reason| format!("sites: {reason}"))?;
+            for name in names {
+                let (node, replica_index) = split_process_name(name);
+                check_name(node).map_err(|reason| format!("sites.{site}: {reason}"))?;
+                if replica_index.is_some_and(|index| index >= REPLICA_COUNT) {
+                    return Err(format!(
+                        "sites.{site} lists {name}, expected an index below {REPLICA_COUNT}"
+                    ));
+                }
+                if let Some(other_site) = sites_by_process.insert(name, site) {
+                    return Err(format!("{name} is in sites.{other_site} and in sites.{site}"));
+                }
+            }
         }
         Ok(())
     }

@@ -196,6 +196,8 @@ pub struct Movement {
     pub reference: String,
     /// Present for a withdrawal that [takes a decision](vireo_prover::PaymentTerms::takes_decision).
     pub status: Option<WithdrawalStatus>,
+    /// At the time of the call, not of the movement.
+    pub is_member_frozen: bool,
 }
 
 impl_redacted_debug!(Supply);
@@ -248,6 +250,10 @@ pub enum IssuerError {
     AlreadyDecided(Nullifier),
     #[error("withdrawal {0} already has this decision, with the reference {1:?}")]
     OtherReference(Nullifier, String),
+    #[error("withdrawal {0} cannot be approved while its member is frozen")]
+    MemberFrozen(Nullifier),
+    #[error("a change has replaced this node's key; repeat the request unchanged at the issuer's new node")]
+    KeyReplaced,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -344,6 +344,7 @@ impl Book {
                 id,
                 reference: terms.get_reference().to_owned(),
                 status: None,
+                is_member_frozen: false,
             });
         }
     }

@@ -14,20 +14,34 @@ mod signer;
 
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 pub use client::{IssuerClient, IssuerClientError};
 pub use node::IssuerCore;
 use tokio::sync::watch;
-use vireo_crypto::SigningKey;
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
-use vireo_runtime::{NodeConfig, NodeContext, run_node_with_services};
+use vireo_protocol::Configuration;
+use vireo_runtime::{NodeConfig, NodeContext, read_key_file, run_node_with_services};
 
 /// What a front end needs to run inside the issuer's process.
 pub struct IssuerFrontEnd {
     /// Has the operator's rights.
     pub client: IssuerClient,
     pub market: watch::Receiver<Arc<Market>>,
+}
+
+/// Fails unless `account` is an issuer's, and no change has given `node_key` to another issuer.
+fn check_keys(configuration: &Configuration, account: PublicKey, node_key: PublicKey) -> anyhow::Result<()> {
+    let accounts = configuration.get_accounts();
+    ensure!(
+        accounts.find_issuer_account(&account) == Some(account),
+        "key {account} is not that of an issuer in the genesis file; a node with a new key needs the issuer's first key \
+         as its account_key_file, which `vireo ceremony create-node --replaces` sets"
+    );
+    let expected = accounts.find_issuer_account(&node_key).unwrap_or(account);
+    ensure!(expected == account, "account_key_file holds the key of issuer {account}, expected {expected}");
+    Ok(())
 }
 
 /// Runs the issuer that `config` describes until SIGTERM. An error from `serve_front_end` stops it.
@@ -42,7 +56,18 @@ pub fn run_issuer_node(
     let front_end_key = SigningKey::generate(&mut rand::rng()).get_public_key();
     let (market_sender, market_receiver) = watch::channel(market.clone());
     let create_core = |NodeContext { secret, signing_key, configuration, seed, entries, .. }| {
-        let core = IssuerCore::new(&secret, configuration, market.clone(), operator, &seed, entries)?;
+        let account_secret = config.account_key_file.as_ref().map(read_key_file).transpose()?;
+        let first_secret = account_secret.as_ref().unwrap_or(&secret);
+        check_keys(
+            &configuration,
+            SigningKey::from_secret(first_secret).get_public_key(),
+            signing_key.get_public_key(),
+        )?;
+        let mut core =
+            IssuerCore::new(first_secret, configuration, market.clone(), operator, &seed, entries)?;
+        if account_secret.is_some() {
+            core = core.with_node_key(signing_key.clone());
+        }
         let follower = MarketFollower::new(
             core.with_operator(front_end_key),
             market,

@@ -9,18 +9,21 @@
 //!
 //! An issuer without any operation on the ledger skips that wait. It signs no batch until its wait is over and the
 //! ledger has an operation, so every process that could meet an earlier one's batch does wait.
+//!
+//! A node with a new key signs only once its book is complete at the change that introduced the key. The ledger executes
+//! nothing under an earlier key after that change, so the book then holds every id that such a key has used.
 
 use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use vireo_crypto::{PublicKey, Secret, Signature};
+use vireo_crypto::{PublicKey, Secret, Signature, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_market::{Distribution, MAX_AMOUNT, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{
-    BondChange, Configuration, EncodedSubmission, Event, Header, PaymentAuthorization, PaymentKind, Receipt,
-    Stream, check_count,
-    rpc::Cursor,
+    BondChange, Configuration, EncodedSubmission, Event, Header, Nullifier, PaymentAuthorization,
+    PaymentKind, Receipt, Stream, check_count,
+    rpc::{Cursor, ReadCapability},
     wire::{Channel, Envelope},
 };
 use vireo_prover::{AccountKeys, PaymentTerms};
@@ -37,7 +40,7 @@ use crate::{
     refund_claims::RefundClaims,
     released_log::ReleasedLog,
     requests::{Admission, Caller, WaitingCalls},
-    signer::Signer,
+    signer::{KeyStatus, Signer},
 };
 
 /// How long after the latest complete header an attempt stays valid. A new attempt follows once it has expired.
@@ -102,19 +105,39 @@ impl IssuerCore {
         })
     }
 
+    /// Signs with `node_key`, which a change has made or will make the issuer's. The account's first key only lets it read.
+    pub fn with_node_key(mut self, node_key: SigningKey) -> Self {
+        let Signer { keys, configuration, .. } = &mut self.signer;
+        let (network_id, reader) = (configuration.get_network_id(), node_key.get_public_key());
+        self.ledger.add_capability(ReadCapability::new(network_id, &keys.signing_key, &reader));
+        *keys = Arc::new(AccountKeys {
+            signing_key: node_key,
+            viewing_key: keys.viewing_key.clone(),
+            address: keys.address,
+        });
+        self
+    }
+
     /// Also accepts the operator's calls from `key`.
     pub(crate) fn with_operator(mut self, key: PublicKey) -> Self {
         self.operators.push(key);
         self
     }
 
+    /// Returns whether the node has the current key, and its book has all that earlier keys have done.
+    fn is_active(&self) -> bool {
+        let KeyStatus::Current(revision) = self.signer.get_key_status() else { return false };
+        self.complete.is_some_and(|header| header.change_count >= revision)
+    }
+
     fn have_earlier_attempts_expired(&self) -> bool {
-        self.complete.is_some_and(|header| header.ledger_time_ms >= self.earlier_expiry_ms)
+        self.is_active()
+            && self.complete.is_some_and(|header| header.ledger_time_ms >= self.earlier_expiry_ms)
     }
 
     /// A new network is funded without the wait. The ledger itself applies each of those ids once.
     fn can_sign(&self) -> bool {
-        self.is_first_run || self.have_earlier_attempts_expired()
+        (self.is_first_run && self.is_active()) || self.have_earlier_attempts_expired()
     }
 
     fn get_admission(&self) -> Admission<'_> {
@@ -147,6 +170,30 @@ impl IssuerCore {
         self.calls.add_call(caller, operations)?;
         new_operations.into_iter().for_each(|operation| self.pending.add_operation(operation));
         Ok(None)
+    }
+
+    /// An approval is a deposit, which the ledger allows for a frozen member. A repeat returns its original height.
+    fn submit_decision(
+        &mut self,
+        caller: Caller,
+        withdrawal: Nullifier,
+        is_approved: bool,
+        reference: String,
+    ) -> CallResult {
+        let operation =
+            Arc::new(Operation::from_decision(&self.signer, &self.book, withdrawal, is_approved, reference)?);
+        if is_approved
+            && self.signer.configuration.get_accounts().is_frozen(&operation.account)
+            && !self.get_admission().select_new(std::slice::from_ref(&operation))?.is_empty()
+        {
+            // An earlier process may have signed this approval before the freeze.
+            return Err(if self.can_sign() {
+                IssuerError::MemberFrozen(withdrawal)
+            } else {
+                IssuerError::Busy
+            });
+        }
+        self.submit_operations(caller, vec![operation])
     }
 
     fn countersign_payment(
@@ -216,15 +263,22 @@ impl IssuerCore {
     }
 
     fn execute_call(&mut self, caller: Caller, call: IssuerCall) -> CallResult {
-        let is_issuer = self.signer.configuration.issuers.contains(&caller.0);
-        let reply = match (call, self.complete) {
+        let is_operator = self.operators.contains(&caller.0);
+        match self.signer.get_key_status() {
+            KeyStatus::Current(_) => {}
+            // One of the two lacks a change. Without a reply the caller repeats its call, at the key that is current by then.
+            _ if !is_operator => return Ok(None),
+            KeyStatus::Candidate => return Err(IssuerError::Busy),
+            KeyStatus::Replaced => return Err(IssuerError::KeyReplaced),
+        }
+        let calling_issuer = self.signer.configuration.get_accounts().find_current_issuer(&caller.0);
+        let reply = match (call, self.complete.filter(|_| self.is_active())) {
             (IssuerCall::Probe, _) => IssuerReply::Reachable,
             (IssuerCall::Countersign(payment), _) => {
                 IssuerReply::Countersigned(self.countersign_payment(&caller.0, &payment)?)
             }
             (IssuerCall::ListAnnouncements { first_index }, _)
-                if is_issuer
-                    || self.signer.market.members.iter().any(|member| member.gateway == caller.0) =>
+                if calling_issuer.is_some() || self.signer.market.get_gateways().contains(&caller.0) =>
             {
                 let announcements = self
                     .book
@@ -236,8 +290,8 @@ impl IssuerCore {
                     announcements.take(MAX_ANNOUNCEMENTS_PER_CALL).map(add_time).collect(),
                 )
             }
-            (IssuerCall::ClaimRefundCoupons(claims), _) if is_issuer => {
-                IssuerReply::RefundClaimsClosed(self.accept_refund_claims(&caller.0, claims))
+            (IssuerCall::ClaimRefundCoupons(claims), _) if let Some(issuer) = calling_issuer => {
+                IssuerReply::RefundClaimsClosed(self.accept_refund_claims(&issuer, claims))
             }
             (IssuerCall::ListAnnouncements { .. } | IssuerCall::ClaimRefundCoupons(_), _) => {
                 return Err(IssuerError::Unauthorized);
@@ -246,7 +300,7 @@ impl IssuerCore {
                 self.accept_claims(&caller.0, claims);
                 return Ok(None);
             }
-            _ if !self.operators.contains(&caller.0) => return Err(IssuerError::Unauthorized),
+            _ if !is_operator => return Err(IssuerError::Unauthorized),
             (_, None) => return Err(IssuerError::Busy),
             (IssuerCall::GetSupply, Some(Header { height, .. })) => {
                 let name_asset = |(id, supply)| Some((self.signer.market.get_asset(id)?.clone(), supply));
@@ -256,16 +310,19 @@ impl IssuerCore {
                 }
             }
             (IssuerCall::ListMovements { first_index, max_count, filter }, _) => {
-                IssuerReply::Movements(self.book.list_movements(first_index, max_count, filter))
+                let mut movements = self.book.list_movements(first_index, max_count, filter);
+                for movement in &mut movements {
+                    movement.is_member_frozen =
+                        self.signer.configuration.get_accounts().is_frozen(&movement.account);
+                }
+                IssuerReply::Movements(movements)
             }
             _ if self.calls.is_waiting(&caller) => return Ok(None),
             (IssuerCall::Deposit { deposits, is_dry_run }, _) => {
                 return self.submit_deposits(caller, deposits, is_dry_run);
             }
             (IssuerCall::DecideWithdrawal { withdrawal, is_approved, reference }, _) => {
-                let operation =
-                    Operation::from_decision(&self.signer, &self.book, withdrawal, is_approved, reference)?;
-                return self.submit_operations(caller, vec![operation.into()]);
+                return self.submit_decision(caller, withdrawal, is_approved, reference);
             }
             (IssuerCall::Announce(distribution), _) => {
                 return self
@@ -426,7 +483,7 @@ impl Core for IssuerCore {
         self.handle_updates(updates);
         self.calls.answer_calls(&self.book, &mut effects.outbox);
         self.accept_refund_coupons();
-        self.refund_claims.poll_issuers(now_ms, &mut effects.outbox);
+        self.refund_claims.poll_issuers(now_ms, &self.signer, &mut effects.outbox);
         self.start_attempts(effects);
     }
 
@@ -454,6 +511,6 @@ impl Core for IssuerCore {
     }
 
     fn is_ready(&self) -> bool {
-        self.complete.is_some()
+        self.is_active()
     }
 }

@@ -6,7 +6,7 @@ use rand::{CryptoRng, RngExt};
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Address, Asset, Member, MemberId, MemberRole};
 use vireo_protocol::{
-    AssetId, BondChange, BondOperation, Nullifier, PaymentKind, Signed, Submission, check_count,
+    AssetId, BondChange, BondOperation, Nullifier, Payment, PaymentKind, Signed, Submission, check_count,
     limits::MAX_OUTPUTS_PER_PAYMENT,
 };
 use vireo_prover::{
@@ -195,7 +195,9 @@ impl Operation {
         match &self.action {
             &Action::TopUp(amount) => {
                 let (account, change) = (self.account, BondChange::TopUp(amount));
-                let body = BondOperation { account, change, operation_tag: self.tag, expiry_ms };
+                let issuer_revision = signer.get_key_revision();
+                let body =
+                    BondOperation { account, change, operation_tag: self.tag, expiry_ms, issuer_revision };
                 let digest = body.compute_digest(signer.configuration.get_network_id());
                 Submission::Bond(Signed { body, signature: signer.keys.signing_key.sign(&digest) })
             }
@@ -279,5 +281,6 @@ fn sign_deposit(
     let (kind, funding, payouts) = (PaymentKind::Deposit, Funding::default(), vec![payout]);
     let draft = PaymentDraft { kind, payment_tag, funding, payouts, expiry_ms };
     let payment = create_payment_with_remittance(&signer.keys, &signer.configuration, draft, remittance, rng);
-    Submission::Payment(payment.expect("a deposit's amounts are in range"))
+    let payment = payment.expect("a deposit's amounts are in range");
+    Submission::Payment(Payment { issuer_revision: signer.get_key_revision(), ..payment })
 }

@@ -36,16 +36,19 @@ impl RefundClaims {
     }
 
     /// Asks each issuer with an open claim for its announcements. The ledger's updates are frequent enough to drive this.
-    pub fn poll_issuers(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    pub fn poll_issuers(&mut self, now_ms: u64, signer: &Signer, outbox: &mut Outbox) {
         if now_ms < self.next_poll_ms {
             return;
         }
         self.next_poll_ms = now_ms + POLL_INTERVAL_MS;
-        for (key, issuer) in
+        for (account, issuer) in
             self.issuers.iter().filter(|(_, issuer)| issuer.claims.values().any(Option::is_some))
         {
             let call = IssuerCall::ListAnnouncements { first_index: issuer.announcements.len() as u64 };
-            outbox.send(*key, &IssuerRequest { request_id: 0, call });
+            outbox.send(
+                signer.configuration.get_accounts().get_issuer_key(*account),
+                &IssuerRequest { request_id: 0, call },
+            );
         }
     }
 
@@ -56,7 +59,12 @@ impl RefundClaims {
         reply: IssuerReply,
         outbox: &mut Outbox,
     ) {
-        let Some(CashIssuer { announcements, claims }) = self.issuers.get_mut(&peer) else { return };
+        let account = signer.configuration.get_accounts().find_current_issuer(&peer);
+        let Some(CashIssuer { announcements, claims }) =
+            account.and_then(|account| self.issuers.get_mut(&account))
+        else {
+            return;
+        };
         match reply {
             IssuerReply::Announcements(page) => {
                 announcements

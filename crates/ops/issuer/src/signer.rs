@@ -7,7 +7,7 @@ use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{Asset, Distribution, Market};
 use vireo_protocol::{
     AssetId, BondChange, BondOperation, Configuration, Nullifier, PaymentAuthorization, PaymentEffects,
-    compute_payment_nullifier,
+    Revision, compute_payment_nullifier,
 };
 use vireo_prover::{AccountKeys, PaymentTerms};
 
@@ -15,12 +15,38 @@ use crate::api::IssuerError;
 
 #[derive(Clone)]
 pub(crate) struct Signer {
+    /// Their `signing_key` is the node's, which differs from the account after a replacement.
     pub keys: Arc<AccountKeys>,
     pub configuration: Arc<Configuration>,
     pub market: Arc<Market>,
 }
 
+/// What the changes so far say of the node's key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KeyStatus {
+    Candidate,
+    Current(Revision),
+    Replaced,
+}
+
 impl Signer {
+    pub fn get_key_status(&self) -> KeyStatus {
+        let (accounts, account) = (self.configuration.get_accounts(), self.keys.get_account());
+        let node_key = self.keys.signing_key.get_public_key();
+        if accounts.get_issuer_key(account) == node_key {
+            KeyStatus::Current(accounts.get_issuer_revision(account))
+        } else if accounts.find_issuer_account(&node_key).is_some() {
+            KeyStatus::Replaced
+        } else {
+            KeyStatus::Candidate
+        }
+    }
+
+    /// Returns the revision that a submission names. The node signs only while its key is the current one.
+    pub fn get_key_revision(&self) -> Revision {
+        self.configuration.get_accounts().get_issuer_revision(self.keys.get_account())
+    }
+
     pub fn compute_deposit_nullifier(&self, operation_tag: &Digest) -> Nullifier {
         compute_payment_nullifier(
             self.configuration.get_network_id(),
@@ -34,8 +60,14 @@ impl Signer {
     }
 
     pub fn compute_top_up_nullifier(&self, account: PublicKey, operation_tag: Digest) -> Nullifier {
-        BondOperation { account, change: BondChange::TopUp(0), operation_tag, expiry_ms: 0 }
-            .compute_nullifier(self.configuration.get_network_id())
+        BondOperation {
+            account,
+            change: BondChange::TopUp(0),
+            operation_tag,
+            expiry_ms: 0,
+            issuer_revision: 0,
+        }
+        .compute_nullifier(self.configuration.get_network_id())
     }
 
     /// Returns the id of `asset` if this issuer issues it.

@@ -41,7 +41,7 @@ const TICK_MS: u64 = 20;
 /// How long the ledger honours a batch of challenges.
 const CHALLENGE_LIFETIME_MS: u64 = 10_000;
 /// A lower bound on the mean ledger time between blocks, for a window that began before this process did.
-const MIN_BLOCK_INTERVAL_MS: u64 = 25;
+const MIN_BLOCK_INTERVAL_MS: u64 = 20;
 /// How many flood ids are remembered, so that a repeated command starts nothing.
 const MAX_REMEMBERED_FLOODS: usize = 4_096;
 

@@ -217,6 +217,11 @@ impl HistoryWriter {
         Self { start_time: Instant::now(), file: None }
     }
 
+    /// Returns whether records are kept, and so are worth building.
+    pub fn is_recording(&self) -> bool {
+        self.file.is_some()
+    }
+
     pub fn get_time_us(&self) -> u64 {
         self.start_time.elapsed().as_micros() as u64
     }

@@ -12,9 +12,10 @@ use vireo_prover::LineAmounts;
 use crate::{
     Context, Promise,
     deliveries::Deliveries,
+    market_changes::was_frozen,
     observations::{
-        Fingerprint, Observations, ObservedOrder, ObservedQuote, SentOrder, compute_fingerprint,
-        covers_longest_wait,
+        Fingerprint, Observations, ObservedOrder, ObservedQuote, SentOrder, compute_auction_interval_ms,
+        compute_fingerprint, covers_longest_wait,
     },
     report::require,
 };
@@ -135,7 +136,7 @@ impl<'a> AuctionAudit<'a> {
     fn check_quotes(&self, trade: &ObservedTrade, counts: &mut QuoteCounts) {
         let TradeReference { nullifier, dealer, venue, .. } = trade.reference;
         let winner = compute_fingerprint(&dealer);
-        let (winning, rivals): (Vec<_>, Vec<_>) = trade
+        let (winning, mut rivals): (Vec<_>, Vec<_>) = trade
             .order
             .quotes
             .iter()
@@ -158,6 +159,11 @@ impl<'a> AuctionAudit<'a> {
         let [start_ms, end_ms] = [trade.sent.sent_us, trade.order.auction_end_us.unwrap_or(u64::MAX)]
             .map(|time_us| self.observations.compute_unix_ms(time_us));
         let open_ms = start_ms..=end_ms;
+        rivals.retain(|quote| {
+            !was_frozen(self.context.configuration, quote.dealer, start_ms, |header| {
+                header.ledger_time_ms <= trade.ledger_time_ms
+            })
+        });
         let timely: Vec<_> = rivals
             .iter()
             .filter(|quote| self.is_timely(nullifier, trade.order, venue, &open_ms, quote))
@@ -260,9 +266,12 @@ impl<'a> AuctionAudit<'a> {
                             || is_sent_within(quote.requested_us, timeout_ms / 2)))
             }
         };
+        let auction_ms = attempt_us.map_or(open_ms.clone(), |start_us| {
+            compute_auction_interval_ms(self.observations.compute_unix_ms(start_us), open_ms, timeout_ms)
+        });
         is_in_auction
             && (!self.is_refused(nullifier, order, quote) || self.can_deliver(order, quote))
-            && !self.observations.can_lose_quote(quote.dealer, venue, open_ms)
+            && !self.observations.can_lose_quote(quote.dealer, venue, &auction_ms)
     }
 
     fn report_counts(&self, counts: QuoteCounts) {

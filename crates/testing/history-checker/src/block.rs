@@ -32,7 +32,7 @@ pub(crate) struct PreparedBlock {
 /// Returns whether the output indexes of `event` fit their type, without which its notes have no ids.
 fn has_bounded_outputs(event: &Event) -> bool {
     match event {
-        Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
+        Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. } => {
             (1..=MAX_LINES_PER_ORDER).contains(&effects.lines.len())
                 && effects.client.change.len() + effects.dealer.change.len() <= MAX_OUTPUTS_PER_PAYMENT
         }
@@ -40,7 +40,12 @@ fn has_bounded_outputs(event: &Event) -> bool {
             effects.payouts.iter().map(|payout| payout.outputs.len()).sum::<usize>()
                 <= MAX_OUTPUTS_PER_PAYMENT
         }
-        _ => true,
+        Event::NettingApplied(effects) => {
+            let escrow_count: usize =
+                effects.refused_sets.iter().map(|refused| refused.set.positions.len()).sum();
+            effects.outputs.len() + escrow_count <= u16::MAX.into()
+        }
+        _ => event.find_set().is_none_or(|set| set.positions.len() <= u16::MAX.into()),
     }
 }
 

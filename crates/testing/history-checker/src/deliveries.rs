@@ -86,6 +86,10 @@ impl Deliveries {
         prices: &[u64],
         end_us: u64,
     ) -> bool {
+        // A netted order needs credit instead of holdings, and the history has no credit limits.
+        if sent.is_netted {
+            return false;
+        }
         let mut totals = BTreeMap::<AssetId, i128>::new();
         for (line, &price) in sent.lines.iter().zip(prices) {
             let Some((asset, amount)) = compute_delivery(context, sent, line, Party::Dealer, Some(price))

@@ -10,10 +10,13 @@ use crate::{
     Context, Promise,
     auctions::AuctionAudit,
     deliveries::compute_delivery,
-    market_changes::Suspensions,
-    observations::{Observations, ObservedOrder, SentLine, SentOrder},
+    market_changes::{Suspensions, was_frozen},
+    observations::{Observations, ObservedOrder, SentLine, SentOrder, compute_fingerprint},
     report::require,
 };
+
+/// The time in which a gateway learns that a freeze has ended.
+const UNFREEZE_DELAY_MS: u64 = 5_000;
 
 /// Returns the asset that the client delivers on `line`, and the most that it can deliver.
 fn compute_max_delivery(context: Context, sent: &SentOrder, line: &SentLine) -> Option<(AssetId, u128)> {
@@ -94,11 +97,20 @@ pub(crate) fn check_order_outcomes(context: Context, observations: &Observations
             order.is_final || !observations.is_complete,
             "the replay finished, but order {nullifier:.16} has no final status"
         );
-        // The history does not show when a market change suspended a member or an instrument.
+        // The history does not show when a change suspended an instrument or a member.
         if let Some(end_us) =
             order.auction_end_us.filter(|_| !suspensions.affects_order(context.market, sent))
         {
             let open_ms = observations.compute_unix_ms(sent.sent_us)..=observations.compute_unix_ms(end_us);
+            let start_ms = open_ms.start().saturating_sub(UNFREEZE_DELAY_MS);
+            let is_frozen = |member| {
+                was_frozen(context.configuration, member, start_ms, |header| {
+                    header.wall_time_ms <= *open_ms.end()
+                })
+            };
+            if is_frozen(compute_fingerprint(&sent.client)) || sent.dealers.iter().copied().any(is_frozen) {
+                continue;
+            }
             let ended = EndedOrder { nullifier, order, sent, end_us, open_ms };
             audit.check_requests(&ended);
             audit.check_failure(&ended);
@@ -109,7 +121,8 @@ pub(crate) fn check_order_outcomes(context: Context, observations: &Observations
 impl FailureAudit<'_> {
     /// Checks that an order whose auction had a result was shown to every dealer that it named.
     fn check_requests(&self, EndedOrder { nullifier, order, sent, end_us, open_ms }: &EndedOrder) {
-        if !matches!(order.failure, None | Some(Failure::NoTrade | Failure::QuoteTimeout)) {
+        // A dealer without credit is not shown a netted order, and the history has no credit limits.
+        if sent.is_netted || !matches!(order.failure, None | Some(Failure::NoTrade | Failure::QuoteTimeout)) {
             return;
         }
         let (context, observations) = (self.context, self.observations);
@@ -139,6 +152,7 @@ impl FailureAudit<'_> {
             context.has_constant_reference_data || sent.lines.iter().all(|line| line.limit_price.is_some());
         if !has_known_limits
             || failure == Failure::Duplicate
+            || (failure == Failure::CreditLimit && sent.is_netted)
             || (failure == Failure::Refused && context.market.get_sequence() > 0)
         {
             return;
@@ -156,7 +170,9 @@ impl FailureAudit<'_> {
         require!(
             context,
             P12,
-            !is_tradable || is_delayed || !self.funds.covers_order(context, sent, *end_us),
+            !is_tradable
+                || is_delayed
+                || !(sent.is_netted || self.funds.covers_order(context, sent, *end_us)),
             "order {nullifier:.16} failed as {failure:?}, with funds and a timely quote within its limits"
         );
         context.findings.add_count(Promise::P12, "failures compared with their quotes", 1);

@@ -1,4 +1,4 @@
-//! Verifies a replay's history and the settlement nodes' logs against each promise of `docs/promises.md`.
+//! Verifies a replay's history and the settlement nodes' logs against each promise of `docs/concepts/promises.md`.
 //!
 //! The checker has its own model of the ledger and of a wallet. It shares wire types, cryptography and log formats
 //! with the nodes, and the two hash structures behind a header's roots, but no validation and no state transition.
@@ -15,6 +15,7 @@ mod failures;
 mod logs;
 mod market_changes;
 mod model;
+mod netting_submissions;
 mod observations;
 mod orders;
 mod paths;
@@ -80,6 +81,7 @@ pub fn check_run(output_directory: &Path, network_directory: &Path) -> Result<Re
     );
     let mut observations = observations.with_context(|| format!("cannot read {}", history_path.display()))?;
     observations.add_external_faults(&output_directory.join(observations::EXTERNAL_FAULTS_FILE_NAME))?;
+    observations.add_replica_outages();
     observations.add_gateway_accounts(context, &layout)?;
     clocks::check_chain_times(context, &logs, &observations);
     clocks::check_partitions(context, &logs, &observations);

@@ -19,7 +19,7 @@ use vireo_runtime::{LogPosition, LogReader};
 use vireo_settlement::{
     Block, PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, SubmissionLogEntry, list_pack_indexes,
 };
-use vireo_store::{LedgerLogEntry, RecordDecoder};
+use vireo_store::{LedgerLogEntry, RECENT_CERTIFICATES_DIRECTORY, RecordDecoder};
 
 use crate::{Context, Promise, report::require};
 
@@ -33,16 +33,26 @@ pub(crate) fn count_settlement_nodes(layout: &Layout) -> usize {
     SETTLEMENT_NODE_COUNT + (SETTLEMENT_NODE_COUNT..).take_while(has_node).count()
 }
 
-/// Returns whether at least 11 distinct settlement nodes of its height's epoch have signed the header.
+/// Returns whether at least 11 distinct settlement nodes of its height's epoch have signed the header or a descendant.
 pub(crate) fn is_certified(configuration: &Configuration, certificate: &CertifiedHeader) -> bool {
-    let CertifiedHeader { header, signatures } = certificate;
-    let (digest, mut batch) = (header.compute_digest(configuration.get_network_id()), SignatureBatch::new());
+    let (CertifiedHeader { header, signatures, descendants }, network_id) =
+        (certificate, configuration.get_network_id());
+    let is_ancestor = descendants.as_ref().is_none_or(|descendants| {
+        let parent = descendants
+            .idle_blocks
+            .iter()
+            .fold(*header, |parent, block| block.create_header(network_id, &parent));
+        !header.has_records() && descendants.signed_header.parent == parent.compute_digest(network_id)
+    });
+    let (digest, mut batch) =
+        (certificate.get_signed_header().compute_digest(network_id), SignatureBatch::new());
     let epoch = configuration.find_epoch(header.height);
     for (signer_index, signature) in signatures {
         let Some(key) = epoch.settlement_nodes.get(usize::from(*signer_index)) else { return false };
         batch.add(key, &digest, signature);
     }
-    header.epoch == epoch.number
+    is_ancestor
+        && [header.epoch, certificate.get_signed_header().epoch] == [epoch.number; 2]
         && signatures.len() >= SETTLEMENT_QUORUM
         && signatures.is_sorted_by(|left, right| left.0 < right.0)
         && batch.verify(&mut rand::rng()).is_ok()
@@ -62,6 +72,7 @@ impl EntryLocation {
             LedgerLogEntry::Block { records, .. } => {
                 Ok(RecordDecoder::new(self.0.clone()).decompress(&records)?)
             }
+            LedgerLogEntry::IdleBlock(_) => Ok(Vec::new()),
             _ => bail!("a ledger log changed during the check"),
         }
     }
@@ -110,6 +121,10 @@ impl NodeLogs {
         let directory = layout.get_data_directory(&name);
         let results = [
             (Promise::P1, logs.scan_ledger(context, &directory.join("ledger/log"), node_index)),
+            (
+                Promise::P1,
+                logs.scan_recent_certificates(&directory.join("ledger").join(RECENT_CERTIFICATES_DIRECTORY)),
+            ),
             (Promise::P9, logs.scan_packs(context, &directory.join(PROOFS_DIRECTORY))),
             (Promise::P9, logs.scan_submissions(context, &directory.join(PENDING_DIRECTORY))),
         ];
@@ -137,30 +152,54 @@ impl NodeLogs {
     fn scan_ledger(&mut self, context: Context, directory: &Path, node_index: usize) -> Result<()> {
         let (reader, name) = (LogReader::default(), get_settlement_node_name(node_index));
         reader.scan_directory(directory, |entry| {
-            match LedgerLogEntry::decode(&entry.bytes)? {
-                LedgerLogEntry::Format(format) => format.check(context.configuration)?,
-                LedgerLogEntry::Dictionary(_) => {}
-                LedgerLogEntry::Block { header, records } => {
-                    let (height, previous) = (header.height, self.copies.last());
-                    let is_next =
-                        previous.is_none_or(|copy| copy.header.height.checked_add(1) == Some(height));
-                    require!(context, P6, is_next, "{name} logged height {height} out of order");
-                    self.copies.push(BlockCopy {
-                        node_index,
-                        header,
-                        entry_digest: Digest(blake3::hash(&entry.bytes).into()),
-                        location: EntryLocation(reader.clone(), entry.position),
-                        record_bytes: records.uncompressed_bytes as usize,
-                        has_certificate: false,
-                    });
-                }
+            let (header, record_bytes) = match LedgerLogEntry::decode(&entry.bytes)? {
+                LedgerLogEntry::Format(format) => return Ok(format.check(context.configuration)?),
+                LedgerLogEntry::Dictionary(_) => return Ok(()),
                 LedgerLogEntry::Certificate { height, signatures } => {
-                    let copy = self.copies.iter_mut().rfind(|copy| copy.header.height == height);
-                    let copy =
-                        copy.with_context(|| format!("the certificate at height {height} has no block"))?;
-                    copy.has_certificate = true;
-                    self.certificates.push(CertifiedHeader { header: copy.header, signatures });
+                    let index = (self.copies.iter().rposition(|copy| copy.header.height == height))
+                        .with_context(|| format!("the certificate at height {height} has no block"))?;
+                    self.add_certificate(index, CertifiedHeader::new(self.copies[index].header, signatures));
+                    return Ok(());
                 }
+                LedgerLogEntry::Block { header, records } => (header, records.uncompressed_bytes as usize),
+                LedgerLogEntry::IdleBlock(block) => {
+                    let parent = self.copies.last().context("an idle block has no parent")?;
+                    (block.create_header(context.configuration.get_network_id(), &parent.header), 0)
+                }
+            };
+            let (height, previous) = (header.height, self.copies.last());
+            let is_next = previous.is_none_or(|copy| copy.header.height.checked_add(1) == Some(height));
+            require!(context, P6, is_next, "{name} logged height {height} out of order");
+            self.copies.push(BlockCopy {
+                node_index,
+                header,
+                entry_digest: Digest(blake3::hash(&entry.bytes).into()),
+                location: EntryLocation(reader.clone(), entry.position),
+                record_bytes,
+                has_certificate: false,
+            });
+            Ok(())
+        })
+    }
+
+    /// Records the certificate of the copy at `index`, which also covers the blocks without records directly before it.
+    fn add_certificate(&mut self, index: usize, certificate: CertifiedHeader) {
+        let ancestors = self.copies[..index].iter_mut().rev();
+        (ancestors.take_while(|copy| !copy.header.needs_own_signatures()))
+            .for_each(|copy| copy.has_certificate = true);
+        self.copies[index].has_certificate = true;
+        self.certificates.push(certificate);
+    }
+
+    /// An earlier release has no such log, and a restored ledger may lack the blocks of its last entries.
+    fn scan_recent_certificates(&mut self, directory: &Path) -> Result<()> {
+        if !directory.exists() {
+            return Ok(());
+        }
+        LogReader::default().scan_directory(directory, |entry| {
+            let certificate: CertifiedHeader = borsh::from_slice(&entry.bytes)?;
+            if let Some(index) = self.copies.iter().rposition(|copy| copy.header == certificate.header) {
+                self.add_certificate(index, certificate);
             }
             Ok(())
         })
@@ -289,5 +328,35 @@ impl Logs {
                 SubmissionLogEntry::Block(_) => None,
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{IdleBlock, build_record_tree};
+    use vireo_prover::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn accept_the_signatures_of_a_descendant_only_for_an_ancestor_without_records() {
+        let network = TestNetwork::default();
+        let create_child = |parent: &Header| {
+            IdleBlock::from_header(parent).create_header(network.configuration.get_network_id(), parent)
+        };
+        let certify_by_grandchild = |header: Header| {
+            let child = create_child(&header);
+            network.certify_header(create_child(&child)).certify_parent(child).certify_parent(header)
+        };
+        let header =
+            Header { height: 1, record_root: build_record_tree(&[]).get_root(), ..Header::default() };
+        let valid = certify_by_grandchild(header);
+        let altered = CertifiedHeader { header: Header { wall_time_ms: 1, ..header }, ..valid.clone() };
+        let with_records = certify_by_grandchild(Header { record_root: Digest([1; 32]), ..header });
+
+        let results = [valid, altered, with_records]
+            .map(|certificate| is_certified(&network.configuration, &certificate));
+
+        assert_eq!(results, [true, false, false]);
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use vireo_market::{InstrumentId, Market, MarketChange};
+use vireo_market::{Date, InstrumentId, Market, MarketChange};
+use vireo_protocol::{CertifiedChange, ChangeAction, Configuration, Header};
 
 use crate::observations::{Fingerprint, SentOrder, compute_fingerprint};
 
@@ -17,6 +18,19 @@ pub(crate) fn has_constant_reference_data(market: &Market) -> bool {
     };
     (market.get_sequence() == 0 || market.history.publication.is_none())
         && list_changes(market).all(keeps_reference_data)
+}
+
+/// Returns the business date of the block at `ledger_time_ms`.
+pub(crate) fn find_business_date(market: &Market, ledger_time_ms: u64) -> Date {
+    let next_roll = market.history.rolls.iter().find(|roll| roll.ledger_time_ms > ledger_time_ms);
+    next_roll.map_or(market.settlement_date, |roll| roll.previous_date)
+}
+
+/// Returns whether `value_date` is on or after a date for which an order could trade at `ledger_time_ms`.
+pub(crate) fn is_bookable_date(market: &Market, value_date: Date, ledger_time_ms: u64) -> bool {
+    let mut dates =
+        market.history.rolls.iter().map(|roll| roll.previous_date).chain([market.settlement_date]);
+    dates.any(|date| date <= value_date && market.is_open_date(date, ledger_time_ms))
 }
 
 fn list_changes(market: &Market) -> impl Iterator<Item = &MarketChange> {
@@ -53,4 +67,23 @@ impl Suspensions {
             || sent.dealers.iter().any(|dealer| self.accounts.contains(dealer))
             || instruments.any(|instrument| self.instruments.contains(&instrument.id))
     }
+}
+
+/// Returns whether `member` was frozen at any time from `start_unix_ms` to the last block that `is_before_end`.
+pub(crate) fn was_frozen(
+    configuration: &Configuration,
+    member: Fingerprint,
+    start_unix_ms: u64,
+    is_before_end: impl Fn(&Header) -> bool,
+) -> bool {
+    let changes = configuration.list_changes().iter().rev();
+    let mut earlier_changes = changes.filter(|certified| is_before_end(certified.get_header()));
+    let find_result = |certified: &CertifiedChange| match &certified.get_change().action {
+        ChangeAction::FreezeAccount { account } if compute_fingerprint(account) == member => Some(true),
+        ChangeAction::UnfreezeAccount { account } if compute_fingerprint(account) == member => {
+            Some(certified.get_header().wall_time_ms >= start_unix_ms)
+        }
+        _ => None,
+    };
+    earlier_changes.find_map(find_result).unwrap_or(false)
 }

@@ -3,7 +3,8 @@
 use std::collections::HashSet;
 
 use vireo_crypto::PRICE_SCALE;
-use vireo_gateway::api::{Failure, LedgerPosition, TradeStage};
+use vireo_gateway::api::{Failure, TradeStage};
+use vireo_market::Market;
 use vireo_protocol::{Event, Header, LineLegs, Mode, Nullifier, Side, TradeEffects, TradeReference};
 use vireo_prover::LineAmounts;
 
@@ -14,8 +15,9 @@ use crate::{
     clocks::compute_clock_tolerance_ms,
     deliveries::Deliveries,
     failures::check_order_outcomes,
+    market_changes::is_bookable_date,
     observations::{
-        Observations, ObservedOrder, SentOrder, compute_acceptance, compute_fingerprint, get_final_outcome,
+        Observations, ObservedOrder, SentOrder, compute_acceptance, compute_fingerprint, get_final_stage,
     },
     report::require,
     wallets::OpenedMemos,
@@ -52,17 +54,20 @@ impl<'a> OrderAudit<'a> {
     pub fn apply_block(&mut self, block: &PreparedBlock) {
         for (record, memos) in block.records.iter().zip(&block.memos) {
             match &record.event {
-                Event::TradeSettled(effects) => self.check_acceptance(&block.header, effects, None, memos),
+                Event::TradeSettled(effects) | Event::TradeBooked(effects) => {
+                    let is_booked = matches!(record.event, Event::TradeBooked(_));
+                    self.check_acceptance(&block.header, effects, None, is_booked, memos);
+                }
                 Event::ClaimAccepted { effects, challenge_deadline_ms, .. } => {
-                    self.check_acceptance(&block.header, effects, Some(*challenge_deadline_ms), memos);
+                    self.check_acceptance(&block.header, effects, Some(*challenge_deadline_ms), false, memos);
                 }
                 Event::InstructionRefused { reference, attempt, refusal } => {
                     self.auctions.record_refusal(reference, *attempt, *refusal)
                 }
                 _ => {}
             }
-            if let Some((reference, is_settled)) = get_final_outcome(&record.event) {
-                self.check_outcome(&block.header, &record.event, reference.nullifier, is_settled);
+            if let Some((nullifier, stage)) = get_final_stage(&record.event, (&block.header).into()) {
+                self.check_outcome(&record.event, nullifier, stage);
             }
         }
     }
@@ -72,6 +77,7 @@ impl<'a> OrderAudit<'a> {
         header: &Header,
         effects: &TradeEffects,
         deadline_ms: Option<u64>,
+        is_booked: bool,
         memos: &OpenedMemos,
     ) {
         let TradeReference { nullifier, client, dealer, venue, .. } = effects.reference;
@@ -84,10 +90,11 @@ impl<'a> OrderAudit<'a> {
                 is_exact,
                 "the cash of order {nullifier:.16} is not quantity times price plus accrued interest"
             );
+            let is_open_date = if is_booked { is_bookable_date } else { Market::is_open_date };
             require!(
                 context,
                 P9,
-                context.market.is_open_date(amounts.settlement_date, header.ledger_time_ms),
+                is_open_date(context.market, amounts.settlement_date, header.ledger_time_ms),
                 "order {nullifier:.16} traded for a settlement_date that was no longer open"
             );
             self.priced_line_count += 1;
@@ -116,8 +123,9 @@ impl<'a> OrderAudit<'a> {
             );
         }
         if let Some(sent) = &order.sent {
-            let is_allowed =
-                sent.client == client && (sent.mode == Mode::Optimistic || deadline_ms.is_none());
+            let is_allowed = sent.client == client
+                && sent.is_netted == is_booked
+                && (sent.mode == Mode::Optimistic || deadline_ms.is_none());
             let has_equal_assets = sent
                 .lines
                 .iter()
@@ -194,12 +202,12 @@ impl<'a> OrderAudit<'a> {
         self.compared_order_count += 1;
     }
 
-    fn check_outcome(&mut self, header: &Header, event: &Event, nullifier: Nullifier, is_settled: bool) {
-        let (context, position) = (self.context, LedgerPosition::from(header));
+    fn check_outcome(&mut self, event: &Event, nullifier: Nullifier, stage: TradeStage) {
+        let context = self.context;
         let Some(order) = self.observations.orders.get(&nullifier) else { return };
         self.final_orders.insert(nullifier);
-        let stage = if is_settled { TradeStage::Settled(position) } else { TradeStage::Rejected(position) };
-        let was_challenged = !is_settled || matches!(event, Event::ClaimSettled { was_challenged: true, .. });
+        let was_challenged =
+            matches!(event, Event::ClaimRejected { .. } | Event::ClaimSettled { was_challenged: true, .. });
         let is_equal = order
             .reports
             .iter()

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 /// Later violations of a promise are only counted.
 const MAX_LISTED_VIOLATIONS: usize = 10;
 
-/// The promises and situations of `docs/promises.md`.
+/// The promises and situations of `docs/concepts/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     P1,
@@ -26,12 +26,14 @@ pub enum Promise {
     P12,
     P13,
     P15,
+    P18,
+    P19,
     S1,
     S2,
     S3,
 }
 
-const TITLES: [(Promise, &str); 17] = [
+const TITLES: [(Promise, &str); 19] = [
     (Promise::P1, "Receipts are certified and durable"),
     (Promise::P2, "All legs of a trade apply, or none"),
     (Promise::P3, "Each nullifier is consumed once"),
@@ -46,6 +48,8 @@ const TITLES: [(Promise, &str); 17] = [
     (Promise::P12, "A trade has its order's terms, at the best timely quote"),
     (Promise::P13, "A final answer is true and never changes"),
     (Promise::P15, "A lost quote never trades, and nobody loses a bond unfairly"),
+    (Promise::P18, "A netted trade settles once, with all its legs, and not before its date"),
+    (Promise::P19, "A frozen account spends nothing"),
     (Promise::S1, "50,000 claims are pending"),
     (Promise::S2, "Challenges cost no honest bond"),
     (Promise::S3, "An order with two instructions settles once"),

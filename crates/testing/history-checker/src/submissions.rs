@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, HashMap};
 use rayon::prelude::*;
 use vireo_crypto::{Digest, Point, Proof, ProofBatch, PublicKey, Relation, Signature, SignatureBatch};
 use vireo_protocol::{
-    Backing, BondChange, ChallengeBatch, DecisionCertificate, EncodedSubmission, Event, EvidenceBatch,
-    Header, Instruction, InstructionBatch, KeySet, LineLegs, Nullifier, Output, Party, PartyEffects, Payment,
-    PaymentEffects, PaymentKind, ProvedDecision, Ranking, Record, Submission, Trade, TradeEffects,
-    TradeReference, TradeValues, append_ranking, compute_batch_context, compute_batch_digest,
-    compute_evidence_context, compute_score, limits::DECISION_QUORUM, list_input_nullifiers,
+    Backing, ChallengeBatch, ChangeAction, DecisionCertificate, EncodedSubmission, Event, EvidenceBatch,
+    Header, Instruction, InstructionBatch, IssuerKeyId, KeySet, LineLegs, Netting, NettingAuthorization,
+    Nullifier, Output, Party, PartyEffects, Payment, PaymentEffects, PaymentKind, ProvedDecision, Ranking,
+    Record, Submission, Trade, TradeEffects, TradeReference, TradeValues, append_ranking,
+    compute_batch_context, compute_batch_digest, compute_evidence_context, compute_score,
+    limits::DECISION_QUORUM, list_input_nullifiers,
 };
 
 use crate::{
     Context, Promise,
     logs::Logs,
+    netting_submissions::{authorizes_events, derive_proved_values},
     paths::ExecutedInstruction,
     report::{require, violate},
 };
@@ -32,6 +34,7 @@ struct AuthorizedTrade {
     effects: TradeEffects,
     /// The ranking and the evidence weight of a claim.
     claim: Option<(Ranking, u16)>,
+    is_netted: bool,
     expiry_ms: u64,
     date_bound: Option<vireo_protocol::DateBound>,
     quote_max_wall_time_ms: Option<u64>,
@@ -57,6 +60,11 @@ enum Authorization {
         digest: Digest,
         event: Event,
         expiry_ms: u64,
+        issuer_key_id: Option<IssuerKeyId>,
+    },
+    Netting {
+        digest: Digest,
+        body: NettingAuthorization,
     },
     Challenges(ChallengeBatch),
     Evidence(Vec<ValidEvidence>),
@@ -104,21 +112,28 @@ impl Verifier<'_> {
                 Authorization::Challenges(batch.body)
             }
             Submission::Change(_) | Submission::StagedChange(_) => Authorization::Change,
+            Submission::Netting(netting) => verifier.verify_netting(netting)?,
             Submission::Bond(signed) => {
                 let (operation, bond_issuer) = (signed.body, configuration.bond_issuer);
                 let (digest, account, change) =
                     (operation.compute_digest(network_id), operation.account, operation.change);
-                let signer = if matches!(change, BondChange::TopUp(_)) { bond_issuer } else { account };
+                let issuer_key_id = operation.find_issuer_key_id(bond_issuer);
+                let signer = issuer_key_id.map_or(Ok(account), |id| verifier.find_issuer_key(id))?;
                 verifier.add_owner_signature(&signer, &digest, &signed.signature);
                 let nullifier = operation.compute_nullifier(network_id);
                 let event = Event::BondChanged { nullifier, digest, account, change, bond_issuer };
-                Authorization::Operation { digest, event, expiry_ms: operation.expiry_ms }
+                Authorization::Operation { digest, event, expiry_ms: operation.expiry_ms, issuer_key_id }
             }
         };
         let result = verifier.owner_signatures.verify(&mut rand::rng());
         check_condition(result.is_ok(), Promise::P10, "has an invalid owner's signature")?;
         context.findings.add_count(Promise::P10, "owner signatures", verifier.owner_signature_count);
         Ok(authorization)
+    }
+
+    fn find_issuer_key(&self, id: IssuerKeyId) -> Result<PublicKey, Defect> {
+        (self.context.configuration.get_accounts().find_issuer_key(&id))
+            .ok_or((Promise::P10, "names a key that no issuer has had"))
     }
 
     fn add_owner_signature(&mut self, owner: &PublicKey, digest: &Digest, signature: &Signature) {
@@ -245,6 +260,7 @@ impl Verifier<'_> {
             trades.push(AuthorizedTrade {
                 effects,
                 claim,
+                is_netted: order.is_netted,
                 expiry_ms,
                 date_bound: order.date_bound,
                 quote_max_wall_time_ms: quote.max_wall_time_ms,
@@ -272,10 +288,25 @@ impl Verifier<'_> {
         Ok(Authorization::Evidence(items))
     }
 
+    fn verify_netting(
+        &mut self,
+        Netting { body, signature, proof, .. }: Netting,
+    ) -> Result<Authorization, Defect> {
+        let digest = body.compute_digest(self.context.configuration.get_network_id());
+        self.add_owner_signature(&body.account, &digest, &signature);
+        self.relation.values = derive_proved_values(&body)
+            .ok_or((Promise::P9, "lists a net, proceeds or output that its inputs and legs do not give"))?;
+        self.verify_proof(&digest, &proof)?;
+        Ok(Authorization::Netting { digest, body })
+    }
+
     fn verify_payment(&mut self, payment: Payment) -> Result<Authorization, Defect> {
+        let issuer_key_id = payment.find_issuer_key_id();
+        let issuer_key = issuer_key_id.map(|id| self.find_issuer_key(id)).transpose()?;
         let (configuration, body) = (self.context.configuration, payment.body);
         let digest = body.compute_digest(configuration.get_network_id());
-        self.add_owner_signature(&body.sender, &digest, &payment.signature);
+        let signer = issuer_key.filter(|_| body.kind == PaymentKind::Deposit).unwrap_or(body.sender);
+        self.add_owner_signature(&signer, &digest, &payment.signature);
         let is_issuer = |account, output: &Output| {
             configuration.issuers.get(output.asset.get_issuer_index()) == Some(account)
         };
@@ -313,9 +344,11 @@ impl Verifier<'_> {
             let payout = body.payouts.first();
             let payout =
                 payout.filter(|payout| payout.outputs.iter().all(|output| is_issuer(&payout.owner, output)));
-            let (payout, signature) =
-                payout.zip(payment.issuer_signature).ok_or((Promise::P10, "withdraws without the issuer"))?;
-            self.add_owner_signature(&payout.owner, &digest, &signature);
+            let (issuer_key, signature) = payout
+                .and(issuer_key)
+                .zip(payment.issuer_signature)
+                .ok_or((Promise::P10, "withdraws without the issuer"))?;
+            self.add_owner_signature(&issuer_key, &digest, &signature);
         }
         self.verify_proof(&digest, &payment.proof)?;
         let effects = PaymentEffects {
@@ -330,6 +363,7 @@ impl Verifier<'_> {
             digest,
             event: Event::PaymentApplied(effects),
             expiry_ms: body.expiry_ms,
+            issuer_key_id,
         })
     }
 }
@@ -358,7 +392,7 @@ pub(crate) struct SubmissionAudit {
     pub instructions: Vec<ExecutedInstruction>,
     /// The keys on which each retained batch relies, by its digest.
     pub batch_key_sets: HashMap<Digest, Vec<KeySet>>,
-    /// The trades, payments and bond operations that match a valid submission.
+    /// The trades, payments, nettings and bond operations that match a valid submission.
     pub verified_event_count: usize,
     /// Those whose submission no node retains.
     pub unverified_event_count: usize,
@@ -387,7 +421,7 @@ pub(crate) fn audit_submissions(
 
     let mut audit = SubmissionAudit::default();
     audit.moves.is_complete = digests.is_some_and(|digests| digests.len() == authorizations.len());
-    let (mut batches, mut operations) = (HashMap::new(), HashMap::new());
+    let (mut batches, mut operations, mut nettings) = (HashMap::new(), HashMap::new(), HashMap::new());
     for authorization in authorizations {
         match authorization {
             Authorization::Trades { batch_digest, key_sets, trades } => {
@@ -397,14 +431,15 @@ pub(crate) fn audit_submissions(
                     .extend(trades.iter().map(|trade| ExecutedInstruction::new(&trade.effects)));
                 batches.insert(batch_digest, trades);
             }
-            Authorization::Operation { digest, event, expiry_ms } => {
-                _ = operations.insert(digest, (event, expiry_ms))
+            Authorization::Operation { digest, event, expiry_ms, issuer_key_id } => {
+                _ = operations.insert(digest, (event, expiry_ms, issuer_key_id))
             }
             Authorization::Challenges(batch) => {
                 for claim in batch.claims.into_iter().filter(|_| now_ms < batch.expiry_ms) {
                     audit.moves.challenges.entry(claim).or_default().push(batch.challenger);
                 }
             }
+            Authorization::Netting { digest, body } => _ = nettings.insert(digest, body),
             Authorization::Change => {}
             Authorization::Evidence(items) => {
                 items
@@ -414,18 +449,39 @@ pub(crate) fn audit_submissions(
         }
     }
 
-    // The events of a batch's trades precede its `BatchExecuted`.
-    let mut batch_events = Vec::new();
+    // The events of a batch's trades precede its `BatchExecuted`, and those of a netting's sets its `NettingApplied`.
+    let (mut batch_events, mut set_events) = (Vec::new(), Vec::new());
     let changes = records.iter().filter(|record| record.event.find_change().is_some());
     let mut change_count = header.change_count.saturating_sub(changes.count() as u32);
     for event in records.iter().map(|record| &record.event) {
         let (event_count, is_retained) = match event {
-            Event::TradeSettled(effects) => {
-                batch_events.push((&**effects, None));
+            Event::TradeSettled(effects) | Event::TradeBooked(effects) => {
+                batch_events.push((&**effects, None, matches!(event, Event::TradeBooked(_))));
                 continue;
             }
+            Event::SetTendered(_)
+            | Event::SetSettled(_)
+            | Event::SetCancelled(_)
+            | Event::SetReleased { .. } => {
+                set_events.push(event);
+                continue;
+            }
+            Event::NettingApplied(effects) => {
+                let (events, digest, network_id) =
+                    (std::mem::take(&mut set_events), effects.digest, context.configuration.get_network_id());
+                let body = nettings.get(&digest);
+                let is_valid =
+                    body.is_none_or(|body| authorizes_events(network_id, header, body, &events, effects));
+                require!(
+                    context,
+                    P10,
+                    is_valid,
+                    "netting {digest:.16} is expired or differs from what was signed"
+                );
+                (1, body.is_some())
+            }
             Event::ClaimAccepted { effects, ranking, evidence_weight, .. } => {
-                batch_events.push((&**effects, Some((*ranking, *evidence_weight))));
+                batch_events.push((&**effects, Some((*ranking, *evidence_weight)), false));
                 continue;
             }
             Event::ConfigurationChanged(_) => {
@@ -450,12 +506,21 @@ pub(crate) fn audit_submissions(
             Event::PaymentApplied(PaymentEffects { digest, .. }) | Event::BondChanged { digest, .. } => {
                 let operation = operations.get(digest);
                 let is_valid =
-                    operation.is_none_or(|(expected, expiry_ms)| expected == event && now_ms < *expiry_ms);
+                    operation.is_none_or(|(expected, expiry_ms, _)| expected == event && now_ms < *expiry_ms);
                 require!(
                     context,
                     P10,
                     is_valid,
                     "operation {digest:.16} is expired or differs from what was signed"
+                );
+                let is_superseded = operation
+                    .and_then(|(.., issuer_key_id)| *issuer_key_id)
+                    .is_some_and(|id| is_issuer_key_superseded(context, id, change_count));
+                require!(
+                    context,
+                    P10,
+                    !is_superseded,
+                    "operation {digest:.16} relies on an issuer's replaced key"
                 );
                 (1, operation.is_some())
             }
@@ -475,15 +540,24 @@ pub(crate) fn audit_submissions(
     if !batch_events.is_empty() {
         violate!(context, P10, "a trade at height {height} belongs to no instruction batch");
     }
+    if !set_events.is_empty() {
+        violate!(context, P10, "a set at height {height} belongs to no netting submission");
+    }
     audit
 }
 
-fn compare_trades(
-    context: Context,
-    header: &Header,
-    trades: &[&AuthorizedTrade],
-    events: &[(&TradeEffects, Option<(Ranking, u16)>)],
-) {
+/// Returns whether one of the first `change_count` changes has replaced the key `id`.
+fn is_issuer_key_superseded(context: Context, id: IssuerKeyId, change_count: u32) -> bool {
+    let changes = context.configuration.list_changes().iter().take(change_count as usize);
+    changes.skip(id.revision as usize).any(|certified| {
+        matches!(certified.get_change().action, ChangeAction::ReplaceIssuerKey { account, .. } if account == id.account)
+    })
+}
+
+/// The effects of a trade, the ranking and the evidence weight of a claim, and whether it is booked.
+type TradeEvent<'a> = (&'a TradeEffects, Option<(Ranking, u16)>, bool);
+
+fn compare_trades(context: Context, header: &Header, trades: &[&AuthorizedTrade], events: &[TradeEvent]) {
     let (height, trade_count, event_count) = (header.height, trades.len(), events.len());
     let is_equal = trade_count == event_count;
     if !require!(
@@ -494,8 +568,14 @@ fn compare_trades(
     ) {
         return;
     }
-    for (trade, &(effects, claim)) in trades.iter().zip(events) {
+    for (trade, &(effects, claim, is_booked)) in trades.iter().zip(events) {
         let nullifier = effects.reference.nullifier;
+        require!(
+            context,
+            P10,
+            trade.is_netted == is_booked,
+            "order {nullifier:.16} is booked or settled against its order's is_netted"
+        );
         require!(
             context,
             P2,

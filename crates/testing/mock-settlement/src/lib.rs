@@ -5,6 +5,7 @@
 
 mod chain;
 mod history;
+mod netting;
 
 use std::{
     cell::RefCell,
@@ -23,7 +24,11 @@ use vireo_protocol::{
 use vireo_prover::testing::TestNetwork;
 use vireo_runtime::{Core, Effects, Input};
 
-pub use self::{chain::TestChain, history::History};
+pub use self::{
+    chain::TestChain,
+    history::History,
+    netting::{NettedTrade, TestMembers, create_batch},
+};
 
 pub const BLOCK_INTERVAL_MS: u64 = 100;
 

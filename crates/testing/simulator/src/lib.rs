@@ -1,4 +1,4 @@
-//! A seeded simulation of the whole system under faults and lies. `docs/promises.md` says what is real in it.
+//! A seeded simulation of the whole system under faults and lies. `docs/contributing/README.md` says what is real in it.
 //!
 //! A seed determines a [`Plan`] and a workload. The production cores of 16 settlement nodes, two venues, four
 //! gateways and the issuer then run on one thread and on virtual time, while an oracle checks each promise.
@@ -13,6 +13,7 @@ mod oracle;
 mod plan;
 mod report;
 mod settlement;
+mod settlement_plan;
 #[cfg(test)]
 mod views;
 mod workload;
@@ -29,6 +30,8 @@ use std::{
 pub use self::{
     plan::{ByzantineBehavior, Fault, FaultKind, Plan},
     report::{Counter, Counters, Promise, Report, Violation},
+    settlement_plan::FIRST_SETTLING_SEED,
+    workload::FIRST_NETTED_SEED,
 };
 use self::{report::Recorder, world::World};
 

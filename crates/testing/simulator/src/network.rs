@@ -23,6 +23,8 @@ use crate::{
 
 /// The interval at which consensus, the applications and the adversary act.
 pub const STEP_MS: u64 = 10;
+/// So few that the gateways of every run read outcomes from their tables.
+const BATCH_ROW_COUNT: usize = 8;
 
 pub fn start_settlement_nodes(
     simulation: &mut Simulation,
@@ -96,12 +98,22 @@ pub fn start_trading_nodes(simulation: &mut Simulation, gateways: &[&'static str
                         seed: derive_test_secret(member.id.as_str()),
                         api_keys: vec![operator, member.address.account],
                         token_hashes: Vec::new(),
+                        fix_token_hashes: Vec::new(),
                         may_challenge: false,
                     }
                 });
+            let table = startup.table.clone();
             let node = startup.into_context(derive_test_secret(gateway), configuration.clone());
-            GatewayCore::new(node, market.clone(), MembersFile::new(members.collect(), Vec::new()))
-                .expect("a gateway recovers from its log")
+            let mut core = GatewayCore::new(
+                node,
+                table,
+                market.clone(),
+                MembersFile::new(members.collect(), Vec::new()),
+                Default::default(),
+            )
+            .expect("a gateway recovers from its log");
+            core.set_batch_row_count(BATCH_ROW_COUNT);
+            core
         });
     }
 }

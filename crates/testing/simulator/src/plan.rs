@@ -172,6 +172,11 @@ impl Plan {
             plan.add_disk_faults(rng);
         }
         plan.add_award_lies(&mut create_rng(seed, "awards"));
+        let rng = &mut create_rng(seed, "pressure");
+        for conditions in [&mut plan.conditions, &mut plan.lossy_conditions] {
+            let percent = *[0, 0, 20, 50, 100].choose(rng).expect("it is not empty");
+            conditions.cpu_pressure = vireo_runtime::CpuPressure::from_percent(percent);
+        }
         plan
     }
 
@@ -303,6 +308,7 @@ impl Plan {
                 sync_delay_ms: 1..=rng.random_range(3..100),
                 loss_probability: rng.random_range(0.0..0.15),
                 reorder_probability: rng.random_range(0.0..0.5),
+                ..Conditions::default()
             };
             self.faults.push(Fault {
                 kind: FaultKind::LossyNetwork,

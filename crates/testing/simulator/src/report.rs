@@ -37,6 +37,8 @@ pub enum Promise {
     P13,
     /// A lying member neither keeps an order from trading, nor trades on a quote that has ended.
     P15,
+    /// A netted trade moves nothing before its value date, and then settles once.
+    P18,
     /// A valid call succeeds.
     Outcome,
     /// After healing, every order and payment becomes final and every node catches up.
@@ -85,6 +87,15 @@ pub enum Counter {
     /// Those of correct dealers.
     Shortfalls,
     Waivers,
+    BookedTrades,
+    SettledSets,
+    ReleasedSets,
+    /// Gateways that were down with due obligations, while all others settled.
+    StoppedDealers,
+    /// Netted fundings that were compared with their dealer's limit.
+    CreditChecks,
+    /// Orders that failed for their client's own credit limits.
+    OrdersWithoutCredit,
     Cancellations,
     KillSwitches,
     /// Gateways and issuers that returned with an earlier copy of their disk.

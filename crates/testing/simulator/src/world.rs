@@ -22,6 +22,7 @@ use crate::{
     plan::create_rng,
     report::Recorder,
     settlement::{Consensus, SharedCommittee},
+    settlement_plan::{FIRST_SETTLING_SEED, SettlementPlan},
     workload::Workload,
 };
 
@@ -30,6 +31,7 @@ const LIVENESS_TIMEOUT_MS: u64 = 60_000;
 
 pub struct World {
     plan: Rc<Plan>,
+    settlement_plan: Option<Rc<SettlementPlan>>,
     simulation: Simulation,
     committee: SharedCommittee,
     consensus: Consensus,
@@ -80,6 +82,8 @@ impl World {
         let consensus = start_settlement_nodes(&mut simulation, seed, &plan, &committee, &oracle, &recorder);
         start_trading_nodes(&mut simulation, &GATEWAYS);
         Self {
+            settlement_plan: (seed >= FIRST_SETTLING_SEED)
+                .then(|| SettlementPlan::generate(seed, &plan).into()),
             consensus,
             application: Application::new(
                 workload,
@@ -105,11 +109,19 @@ impl World {
     pub fn run(mut self) -> Option<()> {
         self.wait_for_calls("funding")?;
         self.check_wallets()?;
+        self.application.grant_credit();
+        if self.settlement_plan.is_some() {
+            self.application.set_holds(true);
+        }
+        self.wait_for_calls("granting credit")?;
         self.trade_under_faults()?;
         self.wait_for_calls("trading")?;
         self.run_until("the lying members", |world| !world.adversary.borrow().has_delayed_messages())?;
         self.run_until("the claims' deadlines", |world| !world.oracle.borrow().has_open_claims())?;
         self.application.is_quiescent = true;
+        if let Some(plan) = self.settlement_plan.clone() {
+            self.settle_under_faults(&plan)?;
+        }
         self.check_wallets()?;
         let height = self.application.max_receipt_height;
         self.run_until("every settlement node's copy of every receipt", |world| {
@@ -145,7 +157,40 @@ impl World {
         self.application.start_trading(start_ms);
         self.oracle.borrow_mut().trading_start_ms = start_ms;
         self.adversary.borrow_mut().start_trading(start_ms);
-        let mut changes: Vec<_> = (plan.faults.iter().enumerate())
+        self.run_faults(&plan.faults)
+    }
+
+    fn settle_under_faults(&mut self, plan: &SettlementPlan) -> Option<()> {
+        let has_due_obligations =
+            |world: &Self, ignored_dealer| world.oracle.borrow().has_due_obligations(ignored_dealer);
+        let stopped_gateway = plan.stopped_dealer.map(|dealer| get_member(dealer).gateway);
+        self.application.set_holds(false);
+        stopped_gateway.into_iter().for_each(|key| self.stop_node(key, FaultKind::Crash));
+        self.run_until("the first tender", |world| {
+            world.oracle.borrow().has_open_sets() || !has_due_obligations(world, None)
+        })?;
+        self.run_faults(&plan.faults)?;
+        // A gateway that has lost its disk before the settlement nodes had the change keeps the stricter holds.
+        self.application.set_holds(false);
+        self.run_until("the settlement with the running dealers", |world| {
+            !has_due_obligations(world, plan.stopped_dealer)
+        })?;
+        if let Some(key) = stopped_gateway {
+            self.recorder.add_count(Counter::StoppedDealers, has_due_obligations(self, None).into());
+            let end_ms = self.simulation.get_time_ms() + plan.outage_ms;
+            while self.simulation.get_time_ms() < end_ms && has_due_obligations(self, None) {
+                self.run_step()?;
+            }
+            self.release_node(key);
+        }
+        self.run_until("the settlement with every dealer", |world| !has_due_obligations(world, None))?;
+        self.wait_for_calls("the calls during the settlement")
+    }
+
+    /// The times of `faults` count from now.
+    fn run_faults(&mut self, faults: &[Fault]) -> Option<()> {
+        let start_ms = self.simulation.get_time_ms();
+        let mut changes: Vec<_> = (faults.iter().enumerate())
             .flat_map(|(index, fault)| {
                 [(fault.period_ms.start, index, true), (fault.period_ms.end, index, false)]
             })
@@ -155,7 +200,7 @@ impl World {
             while self.simulation.get_time_ms() < start_ms + time_ms {
                 self.run_step()?;
             }
-            let fault = &plan.faults[index];
+            let fault = &faults[index];
             self.recorder.append_log(format_args!("{} {fault:?}", if is_start { "start" } else { "end" }));
             if is_start { self.start_fault(index, fault) } else { self.end_fault(index, fault) }
         }

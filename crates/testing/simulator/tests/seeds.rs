@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, thread};
 
-use vireo_simulator::{Report, run_seed, run_seeds};
+use vireo_simulator::{FIRST_NETTED_SEED, FIRST_SETTLING_SEED, Report, run_seed, run_seeds};
 
 const QUICK_SEEDS: std::ops::Range<u64> = 0..40;
 
@@ -82,6 +82,36 @@ fn keep_every_promise_under_every_kind_of_fault_and_byzantine_behavior() {
 }
 
 #[test]
+fn book_netted_orders_within_every_credit_limit() {
+    use vireo_simulator::Counter::*;
+    let reports = Vec::from_iter(run_seeds(
+        FIRST_NETTED_SEED..FIRST_NETTED_SEED + 12,
+        thread::available_parallelism().unwrap(),
+    ));
+    reports.iter().for_each(check_report);
+    for counter in [BookedTrades, CreditChecks, OrdersWithoutCredit, Shortfalls] {
+        assert!(
+            reports.iter().any(|report| report.counters.get(&counter) > Some(&0)),
+            "no seed has {counter:?}"
+        );
+    }
+}
+
+#[test]
+fn settle_every_due_obligation_once_with_a_stopped_dealer_and_wiped_gateways_and_nodes() {
+    use vireo_simulator::Counter::*;
+    let seeds = FIRST_SETTLING_SEED..FIRST_SETTLING_SEED + 8;
+    let reports = Vec::from_iter(run_seeds(seeds, thread::available_parallelism().unwrap()));
+    reports.iter().for_each(check_report);
+    for counter in [SettledSets, ReleasedSets, StoppedDealers] {
+        assert!(
+            reports.iter().any(|report| report.counters.get(&counter) > Some(&0)),
+            "no seed has {counter:?}"
+        );
+    }
+}
+
+#[test]
 fn reproduce_a_run_from_its_seed() {
     let digests: BTreeSet<_> = (0..4)
         .map(|seed| {
@@ -139,4 +169,40 @@ fn keep_the_best_dealer_whose_notes_collide_twice_after_a_lost_disk_and_a_halt()
 #[test]
 fn keep_the_best_dealer_whose_quote_expires_twice() {
     [500_030, 500_078].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The best dealer has one attributable failed match, and another in an attempt that a halt of over 10 s interrupts.
+#[test]
+fn keep_the_best_dealer_whose_second_failed_match_follows_from_a_long_halt() {
+    [900_529, 900_554, 901_789].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The client assumes an overload after the halt, and so keeps the dealer until its rivals' quotes have ended.
+#[test]
+#[should_panic(expected = "order-1-1 failed as Expired")]
+fn trade_beside_a_dealer_that_misfunds_each_award_after_a_long_halt() {
+    check_report(&run_seed(902_230));
+}
+
+#[test]
+fn trade_beside_a_dealer_that_misfunds_each_award_after_a_lossy_period() {
+    check_report(&run_seed(731_219));
+}
+
+/// A false award holds the best dealer's notes or credit during the order's third attempt.
+#[test]
+fn waive_no_awarded_dealer_after_two_expired_attempts() {
+    [900_176, 2_000_900_050].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The funding of an order that a rival has won holds the best dealer's credit for two of its short-lived quotes.
+#[test]
+fn keep_the_best_netted_dealer_whose_credit_one_funding_holds_for_two_attempts() {
+    [1_000_900_147, 2_000_900_190, 2_000_900_210].into_iter().for_each(|seed| check_report(&run_seed(seed)));
+}
+
+/// The best dealer's notes wait for a block, and two of its awards end just before and just after a detected halt.
+#[test]
+fn keep_the_best_dealer_whose_awards_end_at_both_ends_of_a_halt() {
+    check_report(&run_seed(905_117));
 }

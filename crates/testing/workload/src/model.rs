@@ -5,7 +5,9 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
-use vireo_market::{Asset, Currency, Instrument, InstrumentId, MemberId, MemberRole, ReferenceValue};
+use vireo_market::{
+    Asset, Currency, Date, Instrument, InstrumentId, MemberId, MemberRole, ReferenceValue, Tenor,
+};
 use vireo_protocol::{Mode, Side};
 use vireo_tables::{
     InputError, TableOptions,
@@ -14,7 +16,7 @@ use vireo_tables::{
 };
 
 use crate::{
-    Scenario, order_files,
+    Scenario, credit_file, order_files,
     reference_files::{CURRENCIES_FILE, Definitions},
     scenario,
 };
@@ -30,6 +32,8 @@ pub struct Workload {
     pub currency_values: BTreeMap<Currency, ReferenceValue>,
     /// At most one for each member and asset.
     pub holdings: Vec<Holding>,
+    /// At most one for each member and counterparty.
+    pub credit_lines: Vec<CreditLine>,
     /// In order of `time_ms`.
     pub orders: Vec<Order>,
 }
@@ -49,6 +53,7 @@ impl Workload {
         let scenario = Scenario::load(&directory.join(scenario::FILE_NAME), venue_count)?;
         let definitions = Definitions::load(directory, options)?;
         let holdings = definitions.load_holdings(directory, options)?;
+        let credit_lines = credit_file::load_credit_lines(directory, options, &definitions)?;
         let orders = order_files::load_orders(directory, options, &definitions, scenario.settlement_date)?;
         let Definitions {
             members, instrument_file: InstrumentFile { instruments, stated_prices, .. }, ..
@@ -59,7 +64,16 @@ impl Workload {
         } else {
             BTreeMap::new()
         };
-        Ok(Self { scenario, members, instruments, stated_prices, currency_values, holdings, orders })
+        Ok(Self {
+            scenario,
+            members,
+            instruments,
+            stated_prices,
+            currency_values,
+            holdings,
+            credit_lines,
+            orders,
+        })
     }
 
     pub fn get_member(&self, member_index: u32) -> &Member {
@@ -88,6 +102,23 @@ pub struct Holding {
     pub amount: u64,
 }
 
+/// The credit that a member grants a counterparty for netted trades.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CreditLine {
+    pub member_index: u32,
+    pub counterparty_index: u32,
+    pub currency: Currency,
+    pub max_open_value: u64,
+    pub max_tenor_days: u16,
+}
+
+/// The value date of a netted order. With neither field it is the regular date, and with both they must agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NettedTerms {
+    pub tenor: Option<Tenor>,
+    pub settlement_date: Option<Date>,
+}
+
 /// A request for quote, with the answers that its dealers give.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Order {
@@ -95,7 +126,9 @@ pub struct Order {
     /// From the start of the replay.
     pub time_ms: u64,
     pub client_index: u32,
+    /// `Proven` for a netted order.
     pub mode: Mode,
+    pub netted: Option<NettedTerms>,
     /// The number of venues that receive the order at once: 1 or 2.
     pub path_count: u8,
     /// Line 1 first. Never empty.

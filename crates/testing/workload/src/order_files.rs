@@ -3,13 +3,14 @@
 use std::path::Path;
 
 use vireo_market::{Date, DecimalError, Instrument, MAX_AMOUNT, MemberRole, compute_principal};
+use vireo_protocol::Mode;
 use vireo_tables::{
-    Column, ColumnKind, IdIndex, InputError, Row, RowPosition, Table, TableOptions,
+    Column, ColumnKind, IdIndex, InputError, Keyword, Row, RowPosition, Table, TableOptions,
     instruments::INSTRUMENT_ID,
 };
 
 use crate::{
-    Order, OrderLine,
+    NettedTerms, Order, OrderLine,
     limits::{MAX_LINES_PER_ORDER, MAX_ORDERS, MAX_QUOTES_PER_ORDER, MAX_TIME_MS},
     model::LineQuote,
     reference_files::Definitions,
@@ -25,9 +26,55 @@ const QUANTITY: Column = Column::required("quantity", ColumnKind::Amount);
 const LIMIT_PRICE: Column = Column::required("limit_price", ColumnKind::Rate);
 const MODE: Column = Column::required("mode", ColumnKind::Text);
 const PATH_COUNT: Column = Column::required("path_count", ColumnKind::Amount);
+const TENOR: Column = Column::optional("tenor", ColumnKind::Text);
+const SETTLEMENT_DATE: Column = Column::optional("settlement_date", ColumnKind::Date);
 pub(crate) const ORDERS_FILE: &str = "orders.csv";
-pub(crate) const ORDER_COLUMNS: [Column; 10] =
-    [ORDER_ID, LINE, TIME_MS, CLIENT_ID, INSTRUMENT_ID, SIDE, QUANTITY, LIMIT_PRICE, MODE, PATH_COUNT];
+pub(crate) const ORDER_COLUMNS: [Column; 12] = [
+    ORDER_ID,
+    LINE,
+    TIME_MS,
+    CLIENT_ID,
+    INSTRUMENT_ID,
+    SIDE,
+    QUANTITY,
+    LIMIT_PRICE,
+    MODE,
+    PATH_COUNT,
+    TENOR,
+    SETTLEMENT_DATE,
+];
+/// The number of [`ORDER_COLUMNS`] before those that only netted orders use.
+pub(crate) const IMMEDIATE_COLUMN_COUNT: usize = 10;
+
+/// A value of the column `mode`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum StatedMode {
+    Immediate(Mode),
+    Netted,
+}
+
+impl Keyword for StatedMode {
+    const ALL: &[Self] = &[Self::Immediate(Mode::Optimistic), Self::Immediate(Mode::Proven), Self::Netted];
+
+    fn get_keyword(self) -> &'static str {
+        match self {
+            Self::Immediate(mode) => mode.get_keyword(),
+            Self::Netted => "netted",
+        }
+    }
+}
+
+fn parse_mode(row: &Row<'_>) -> Result<(Mode, Option<NettedTerms>), InputError> {
+    let StatedMode::Immediate(mode) = row.parse_keyword(MODE)? else {
+        let tenor = row.parse_optional(TENOR, |column| row.parse_value(column))?;
+        let settlement_date = row.parse_optional(SETTLEMENT_DATE, |column| row.parse_date(column))?;
+        return Ok((Mode::Proven, Some(NettedTerms { tenor, settlement_date })));
+    };
+    match [TENOR, SETTLEMENT_DATE].into_iter().find(|column| !row.get_cell(*column).is_empty()) {
+        Some(column) => Err(row.create_value_error(column, "it requires the mode netted")),
+        None => Ok((mode, None)),
+    }
+}
 
 const DEALER_ID: Column = Column::required("dealer_id", ColumnKind::Text);
 const PRICE: Column = Column::required("price", ColumnKind::Rate);
@@ -95,19 +142,30 @@ impl OrderLoader<'_> {
     fn find_or_add_order(&mut self, row: &Row<'_>) -> Result<usize, InputError> {
         let time_ms = row.parse_integer(TIME_MS, 0..=MAX_TIME_MS)?;
         let client_index = self.definitions.resolve_member(row, CLIENT_ID, MemberRole::Client)?;
-        let mode = row.parse_keyword(MODE)?;
+        let (mode, netted) = parse_mode(row)?;
         let path_count = row.parse_integer(PATH_COUNT, 1..=2)? as u8;
         let Some(order_index) = self.order_ids.get_exact_index(row.get_cell(ORDER_ID)) else {
             let id = self.order_ids.define_id(row, ORDER_ID)?;
             let (lines, line_quotes) = (Vec::with_capacity(1), Vec::new());
-            self.orders.push(Order { id, time_ms, client_index, mode, path_count, lines, line_quotes });
+            self.orders.push(Order {
+                id,
+                time_ms,
+                client_index,
+                mode,
+                netted,
+                path_count,
+                lines,
+                line_quotes,
+            });
             return Ok(self.orders.len() - 1);
         };
         let order = &self.orders[order_index as usize];
         for (column, is_equal) in [
             (TIME_MS, order.time_ms == time_ms),
             (CLIENT_ID, order.client_index == client_index),
-            (MODE, order.mode == mode),
+            (MODE, (order.mode, order.netted.is_some()) == (mode, netted.is_some())),
+            (TENOR, order.netted.map(|terms| terms.tenor) == netted.map(|terms| terms.tenor)),
+            (SETTLEMENT_DATE, order.netted == netted),
             (PATH_COUNT, order.path_count == path_count),
         ] {
             if !is_equal {

@@ -16,7 +16,7 @@ use crate::{
     limits::{MAX_HOLDINGS, MAX_MEMBERS},
 };
 
-const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
+pub(crate) const MEMBER_ID: Column = Column::required("member_id", ColumnKind::Text);
 const ROLE: Column = Column::required("role", ColumnKind::Text);
 pub(crate) const MEMBERS_FILE: &str = "members.csv";
 pub(crate) const MEMBER_COLUMNS: [Column; 2] = [MEMBER_ID, ROLE];
@@ -32,7 +32,7 @@ pub(crate) const HOLDING_COLUMNS: [Column; 3] = [MEMBER_ID, ASSET, AMOUNT];
 pub(crate) struct Definitions {
     pub members: Vec<Member>,
     pub instrument_file: InstrumentFile,
-    member_ids: IdIndex,
+    pub member_ids: IdIndex,
 }
 
 impl Definitions {

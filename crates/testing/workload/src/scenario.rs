@@ -4,7 +4,7 @@ use std::{fmt::Display, ops::RangeInclusive, path::Path};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use toml::de::DeValue;
-use vireo_market::Date;
+use vireo_market::{Date, MAX_ROLL_DAYS};
 use vireo_protocol::{
     VenueId,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
@@ -13,7 +13,8 @@ use vireo_tables::{InputError, Source, parse_date};
 
 use crate::limits::{
     MAX_CLOCK_OFFSET_MS, MAX_DISK_OPERATIONS_PER_SECOND, MAX_FALSE_CLAIMS, MAX_INVALID_CHALLENGES_PER_SECOND,
-    MAX_LINK_DELAY_MS, MAX_QUOTE_TIMEOUT_MS, MAX_SCENARIO_BYTES, MAX_TIME_MS, MAX_VENUE_BOND_CLAIMS,
+    MAX_LINK_DELAY_MS, MAX_QUOTE_TIMEOUT_MS, MAX_SCENARIO_BYTES, MAX_SITES, MAX_TIME_MS,
+    MAX_VENUE_BOND_CLAIMS,
 };
 
 pub(crate) const FILE_NAME: &str = "scenario.toml";
@@ -34,12 +35,38 @@ pub struct Scenario {
     /// Whether orders get the gateway's default lifetime instead of the longest one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub use_default_lifetime: bool,
+    /// Whether each client lists two venues, so that all venues have orders whatever the load.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub use_all_venues: bool,
+    pub sites: Option<Sites>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub challenge_floods: Vec<ChallengeFlood>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub false_claims: Vec<FalseClaims>,
+    /// In ascending order of `at_ms` and of `date`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rolls: Vec<Roll>,
+}
+
+/// The operators roll the business date to `date`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roll {
+    pub at_ms: u64,
+    #[serde(serialize_with = "serialize_date", deserialize_with = "deserialize_date")]
+    pub date: Date,
+}
+
+/// The sites over which every committee, and each gateway's replicas, are spread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Sites {
+    pub count: u8,
+    /// The delay that a message and its reply together have between two sites.
+    #[serde(default)]
+    pub round_trip_ms: u64,
 }
 
 /// An action on some nodes of a committee, undone after `duration_ms`.
@@ -47,7 +74,9 @@ pub struct Scenario {
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub at_ms: u64,
-    pub duration_ms: u64,
+    /// `None`, which the file spells `inf`, for a fault that is never undone.
+    #[serde(serialize_with = "serialize_duration", deserialize_with = "deserialize_duration")]
+    pub duration_ms: Option<u64>,
     #[serde(deserialize_with = "deserialize_keyword")]
     pub action: FaultAction,
     #[serde(deserialize_with = "deserialize_keyword")]
@@ -57,6 +86,10 @@ pub struct Fault {
     /// Indexes inside the committee. An index may repeat. Empty exactly for [`Committee::All`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<usize>,
+    /// Only for [`Committee::Gateway`], where `None` means every replica.
+    pub replica: Option<ReplicaChoice>,
+    /// Only for [`Committee::All`]: restricts it to the processes of the site with this index.
+    pub site: Option<u8>,
     /// Present exactly if `action` is [`FaultAction::ClockSkew`].
     pub offset_ms: Option<i64>,
     /// Only for [`FaultAction::Partition`]: the nodes of simultaneous partitions with one `side` reach each other.
@@ -67,6 +100,37 @@ pub struct Fault {
     pub link_delay_ms: Option<u64>,
     /// Only for [`FaultAction::Slow`]: the rate limit of each node's log syncs.
     pub disk_operations_per_second: Option<u64>,
+}
+
+/// One of a gateway's replicas: `"active"`, or an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "toml::Value")]
+pub enum ReplicaChoice {
+    /// The replica that is active when the fault starts.
+    Active,
+    Index(u8),
+}
+
+impl TryFrom<toml::Value> for ReplicaChoice {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        let choice = match &value {
+            toml::Value::String(text) => text.eq_ignore_ascii_case("active").then_some(Self::Active),
+            toml::Value::Integer(index) => u8::try_from(*index).ok().map(Self::Index),
+            _ => None,
+        };
+        choice.ok_or_else(|| format!("replica must be \"active\" or a replica's index, got {value}"))
+    }
+}
+
+impl From<ReplicaChoice> for toml::Value {
+    fn from(choice: ReplicaChoice) -> Self {
+        match choice {
+            ReplicaChoice::Active => "active".into(),
+            ReplicaChoice::Index(index) => index.into(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +144,7 @@ pub enum FaultAction {
     Wipe,
     /// SIGKILL, then a restart on the data directory as it was when the replay began.
     Rollback,
-    /// The nodes reach each other and clients, but no other node.
+    /// The nodes reach each other and clients, but no other node. Those of a `site` reach only each other.
     Partition,
     /// The nodes' wall clocks are off by `offset_ms`.
     ClockSkew,
@@ -161,7 +225,8 @@ impl InvalidKey {
             Some((name, index)) => document.get_ref().get(name)?.get_ref().get(index)?,
             None => &document,
         };
-        Some(table.get_ref().get(self.key).unwrap_or(table).span().start)
+        let value = self.key.split('.').try_fold(table, |table, key| table.get_ref().get(key));
+        Some(value.unwrap_or(table).span().start)
     }
 }
 
@@ -189,7 +254,11 @@ impl Scenario {
         check_range("response_window_ms", self.response_window_ms, 1..=MAX_TIME_MS)?;
         check_range("quote_timeout_ms", self.quote_timeout_ms, 1..=MAX_QUOTE_TIMEOUT_MS)?;
         check_range("venue_bond_claims", self.venue_bond_claims.unwrap_or(0), 0..=MAX_VENUE_BOND_CLAIMS)?;
-        check_entries("faults", &self.faults, |fault| fault.validate(venue_count))?;
+        if let Some(Sites { count, round_trip_ms }) = self.sites {
+            check_range("sites.count", count, 1..=MAX_SITES)?;
+            check_range("sites.round_trip_ms", round_trip_ms, 0..=MAX_LINK_DELAY_MS)?;
+        }
+        check_entries("faults", &self.faults, |fault| fault.validate(venue_count, self.sites))?;
         check_entries("challenge_floods", &self.challenge_floods, |flood| {
             check_range("at_ms", flood.at_ms, 0..=MAX_TIME_MS)?;
             check_range("duration_ms", flood.duration_ms, 0..=MAX_TIME_MS)?;
@@ -198,6 +267,19 @@ impl Scenario {
             }
             check_range("fraction", flood.fraction, 0.0..=1.0)?;
             check_range("invalid_per_second", flood.invalid_per_second, 0..=MAX_INVALID_CHALLENGES_PER_SECOND)
+        })?;
+        let mut previous = Roll { at_ms: 0, date: self.settlement_date };
+        check_entries("rolls", &self.rolls, |roll| {
+            let Roll { at_ms, date } = std::mem::replace(&mut previous, *roll);
+            check_range("at_ms", roll.at_ms, at_ms..=MAX_TIME_MS)?;
+            if roll.date.is_weekend() || !(1..=MAX_ROLL_DAYS).contains(&date.count_days_until(roll.date)) {
+                let message = format!(
+                    "must be a weekday from 1 to {MAX_ROLL_DAYS} days after {date}, got {}",
+                    roll.date
+                );
+                return Err(InvalidKey::new("date", message));
+            }
+            Ok(())
         })?;
         check_entries("false_claims", &self.false_claims, |claims| {
             check_range("at_ms", claims.at_ms, 0..=MAX_TIME_MS)?;
@@ -208,9 +290,26 @@ impl Scenario {
 }
 
 impl Fault {
-    fn validate(&self, venue_count: usize) -> Result<(), InvalidKey> {
+    fn validate(&self, venue_count: usize, sites: Option<Sites>) -> Result<(), InvalidKey> {
         check_range("at_ms", self.at_ms, 0..=MAX_TIME_MS)?;
-        check_range("duration_ms", self.duration_ms, 0..=MAX_TIME_MS)?;
+        match (self.duration_ms, self.action) {
+            (Some(duration_ms), _) => check_range("duration_ms", duration_ms, 0..=MAX_TIME_MS)?,
+            (None, FaultAction::Kill | FaultAction::Pause | FaultAction::Partition) => {}
+            (None, _) => {
+                return Err(InvalidKey::new("duration_ms", "can be inf only for kill, pause and partition"));
+            }
+        }
+        if self.replica.is_some() && self.committee != Committee::Gateway {
+            return Err(InvalidKey::new("replica", "applies only to committee gateway"));
+        }
+        match (self.site, sites) {
+            (None, _) => {}
+            _ if self.committee != Committee::All => {
+                return Err(InvalidKey::new("site", "applies only to committee all"));
+            }
+            (Some(site), Some(sites)) => check_range("site", site, 0..=sites.count - 1)?,
+            (Some(_), None) => return Err(InvalidKey::new("site", "requires the scenario's sites table")),
+        }
         let is_in_venue = matches!(self.committee, Committee::Decision | Committee::Instruction);
         match self.venue {
             Some(_) if !is_in_venue => {
@@ -293,11 +392,29 @@ fn check_venue(venue: VenueId, venue_count: usize) -> Result<(), InvalidKey> {
 fn check_entries<T>(
     name: &'static str,
     entries: &[T],
-    check_entry: impl Fn(&T) -> Result<(), InvalidKey>,
+    mut check_entry: impl FnMut(&T) -> Result<(), InvalidKey>,
 ) -> Result<(), InvalidKey> {
     entries.iter().enumerate().try_for_each(|(index, entry)| {
         check_entry(entry).map_err(|error| InvalidKey { entry: Some((name, index)), ..error })
     })
+}
+
+fn serialize_duration<S: Serializer>(duration_ms: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    match duration_ms {
+        Some(duration_ms) => duration_ms.serialize(serializer),
+        None => f64::INFINITY.serialize(serializer),
+    }
+}
+
+/// Accepts an integer or `inf`, which JSON stores as `null`.
+fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    match Option::<toml::Value>::deserialize(deserializer)? {
+        None | Some(toml::Value::Float(f64::INFINITY)) => Ok(None),
+        Some(toml::Value::Integer(duration_ms @ 0..)) => Ok(Some(duration_ms.cast_unsigned())),
+        Some(value) => {
+            Err(de::Error::custom(format_args!("duration_ms must be an integer from 0 or inf, got {value}")))
+        }
+    }
 }
 
 fn serialize_date<S: Serializer>(date: &Date, serializer: S) -> Result<S::Ok, S::Error> {

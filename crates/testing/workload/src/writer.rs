@@ -15,7 +15,10 @@ use vireo_tables::{
 
 use crate::{
     Order, Workload,
-    order_files::{ORDER_COLUMNS, ORDERS_FILE, QUOTE_COLUMNS, QUOTES_FILE},
+    credit_file::{CREDIT_COLUMNS, CREDIT_FILE},
+    order_files::{
+        IMMEDIATE_COLUMN_COUNT, ORDER_COLUMNS, ORDERS_FILE, QUOTE_COLUMNS, QUOTES_FILE, StatedMode,
+    },
     reference_files::{CURRENCIES_FILE, HOLDING_COLUMNS, HOLDINGS_FILE, MEMBER_COLUMNS, MEMBERS_FILE},
     scenario,
 };
@@ -33,11 +36,12 @@ impl Workload {
     /// A truncated CSV file can look complete, so the scenario, without which nothing loads, is absent until the end.
     pub fn write(&self, directory: &Path) -> Result<(), WriteError> {
         write_path(directory.to_owned(), |path| fs::create_dir_all(path))?;
-        let scenario_path = directory.join(scenario::FILE_NAME);
-        write_path(scenario_path.clone(), |path| match fs::remove_file(path) {
+        let remove_file = |path: &Path| match fs::remove_file(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| File::open(directory)?.sync_all()),
-        })?;
+        };
+        let scenario_path = directory.join(scenario::FILE_NAME);
+        write_path(scenario_path.clone(), remove_file)?;
         write_table(directory.join(MEMBERS_FILE), &MEMBER_COLUMNS, &self.members, |writer, member| {
             writer.write_record([member.id.as_str(), member.role.get_keyword()])
         })?;
@@ -59,8 +63,21 @@ impl Workload {
                 &amount,
             ])
         })?;
-        write_table(directory.join(ORDERS_FILE), &ORDER_COLUMNS, &self.orders, |writer, order| {
-            self.write_order(writer, order)
+        if self.credit_lines.is_empty() {
+            write_path(directory.join(CREDIT_FILE), remove_file)?;
+        } else {
+            write_table(directory.join(CREDIT_FILE), &CREDIT_COLUMNS, &self.credit_lines, |writer, line| {
+                let members =
+                    [line.member_index, line.counterparty_index].map(|index| &self.get_member(index).id);
+                let max_open_value = format_amount(line.max_open_value, line.currency.get_minor_digits());
+                writer.serialize((members, line.currency, max_open_value, line.max_tenor_days))
+            })?;
+        }
+        let has_netted_orders = self.orders.iter().any(|order| order.netted.is_some());
+        let columns =
+            if has_netted_orders { &ORDER_COLUMNS[..] } else { &ORDER_COLUMNS[..IMMEDIATE_COLUMN_COUNT] };
+        write_table(directory.join(ORDERS_FILE), columns, &self.orders, |writer, order| {
+            self.write_order(writer, order, has_netted_orders)
         })?;
         write_table(directory.join(QUOTES_FILE), &QUOTE_COLUMNS, &self.orders, |writer, order| {
             self.write_quotes(writer, order)
@@ -73,7 +90,15 @@ impl Workload {
         })
     }
 
-    fn write_order(&self, writer: &mut csv::Writer<File>, order: &Order) -> csv::Result<()> {
+    fn write_order(
+        &self,
+        writer: &mut csv::Writer<File>,
+        order: &Order,
+        has_date_columns: bool,
+    ) -> csv::Result<()> {
+        let mode =
+            if order.netted.is_some() { StatedMode::Netted } else { StatedMode::Immediate(order.mode) };
+        let date_cells = order.netted.map_or((None, None), |terms| (terms.tenor, terms.settlement_date));
         order.lines.iter().zip(1u32..).try_for_each(|(line, line_number)| {
             let instrument = self.get_instrument(line.instrument_index);
             writer.serialize((
@@ -85,8 +110,9 @@ impl Workload {
                 line.side.get_keyword(),
                 instrument.format_quantity(line.quantity),
                 line.limit_price.map(|price| instrument.format_price(price)),
-                order.mode.get_keyword(),
+                mode.get_keyword(),
                 order.path_count,
+                has_date_columns.then_some(date_cells).as_slice(),
             ))
         })
     }
@@ -118,6 +144,7 @@ impl Workload {
                 price_cells,
                 [bond.min_denomination, bond.denomination_increment]
                     .map(|face| face.map(|face| instrument.format_quantity(face.get()))),
+                "",
             )),
             InstrumentKind::Fx { base_currency } => writer.serialize((
                 id,
@@ -126,7 +153,7 @@ impl Workload {
                 base_currency,
                 [""; 8],
                 price_cells,
-                [""; 2],
+                [""; 3],
             )),
         }
     }

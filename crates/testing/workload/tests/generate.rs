@@ -29,6 +29,47 @@ fn depend_only_on_the_options() {
     assert!(Workload::load(directory.path()).unwrap() == workload);
 }
 
+#[test]
+fn roll_the_date_after_the_netted_orders_and_before_the_later_immediate_ones() {
+    let options =
+        GeneratorOptions { seconds: 10, netted_fraction: 1.0, netted_seconds: Some(2), ..create_options() };
+    let workload = generate_workload(&options).unwrap();
+    assert!(workload.orders.iter().all(|order| order.netted.is_some() == (order.time_ms < 2_000)));
+    assert_eq!(workload.scenario.rolls[0].at_ms, 7_000);
+}
+
+#[test]
+fn fund_netted_orders_at_the_net_need_plus_a_twentieth_of_the_rest() {
+    let workload = generate_workload(&GeneratorOptions { netted_fraction: 1.0, ..create_options() }).unwrap();
+    let mut totals = HashMap::<_, (u64, u64)>::new();
+    for order in &workload.orders {
+        let quote = find_best_quote(order);
+        for (line, price) in order.lines.iter().zip(quote.iter_prices()) {
+            let instrument = workload.get_instrument(line.instrument_index);
+            let cash =
+                instrument.compute_cash(line.quantity, price, workload.scenario.rolls[0].date).unwrap();
+            let mut parties = [order.client_index, quote.get_dealer_index()];
+            parties.rotate_left(usize::from(line.side == Side::Sell));
+            let [buyer, seller] = parties;
+            for (payer, payee, asset, amount) in [
+                (buyer, seller, instrument.get_cash_asset(), cash),
+                (seller, buyer, instrument.get_traded_asset(), line.quantity),
+            ] {
+                totals.entry((payer, asset.clone())).or_default().0 += amount;
+                totals.entry((payee, asset)).or_default().1 += amount;
+            }
+        }
+    }
+    for holding in &workload.holdings {
+        let (delivered, received) = totals.remove(&(holding.member_index, holding.asset.clone())).unwrap();
+        assert_eq!(holding.amount, delivered.saturating_sub(received) + delivered.min(received).div_ceil(20));
+    }
+    assert!(totals.values().all(|(delivered, _)| *delivered == 0));
+    let directory = tempfile::tempdir().unwrap();
+    workload.write(directory.path()).unwrap();
+    assert!(!workload.credit_lines.is_empty() && Workload::load(directory.path()).unwrap() == workload);
+}
+
 /// Debits every order and every quote that `tight_funding` covers, and returns the share of the holdings that remains.
 fn debit_obligations(tight_funding: bool) -> f64 {
     let workload = generate_workload(&GeneratorOptions { tight_funding, ..create_options() }).unwrap();
@@ -172,4 +213,15 @@ fn load_no_workload_whose_writing_was_interrupted() {
     let rows = text.trim_end().rsplit_once('\n').unwrap().0;
     std::fs::remove_dir(&path).and_then(|()| std::fs::write(&path, rows)).unwrap();
     assert!(Workload::load(directory.path()).is_err(), "a truncated workload is loaded");
+}
+
+#[test]
+fn send_a_share_of_the_orders_to_many_dealers() {
+    let options = GeneratorOptions { dealers: 75, wide_fraction: 0.1, ..create_options() };
+    let workload = generate_workload(&options).unwrap();
+
+    let [narrow_count, wide_count] = [3, 40]
+        .map(|quote_count| count_orders(&workload, |order| order.iter_quotes().count() == quote_count));
+    assert_eq!(narrow_count + wide_count, workload.orders.len());
+    assert!((400..600).contains(&wide_count), "{wide_count} of 5,000 orders are wide");
 }

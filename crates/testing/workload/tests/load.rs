@@ -57,6 +57,32 @@ fn load_edited(file_name: &str, old: &str, new: &str) -> Result<Workload, InputE
 }
 
 #[test]
+fn read_the_dates_of_netted_orders_and_refuse_them_on_others() {
+    let load_rows = |rows: &str| {
+        let header = "order_id,line,time_ms,client_id,instrument_id,side,quantity,limit_price,mode,path_count,tenor,settlement_date";
+        load_transformed(|name, text| match name {
+            "orders.csv" => format!("{header}\nP1,1,20,C1,NOTE,buy,5000,,netted,2,T+2,\n{rows}").into(),
+            _ => text.into(),
+        })
+    };
+    let rows = "P1,2,20,C1,USDJPY,sell,1,,Netted,2,T+2,\nO1,1,10,C1,NOTE,buy,1,,netted,1,,2027-02-03\n";
+    let terms = load_rows(rows).unwrap().orders.into_iter().map(|order| order.netted.unwrap());
+    let expected = [(None, "2027-02-03".parse().ok()), ("T+2".parse().ok(), None)];
+    assert_eq!(Vec::from_iter(terms.map(|terms| (terms.tenor, terms.settlement_date))), expected);
+    for (result, expected) in [
+        (load_rows(&rows.replace("netted", "proven")), "requires the mode netted"),
+        (load_rows(&rows.replace("T+2", "T+1")), "has another tenor"),
+        (
+            load_edited("scenario.toml", "count = 50", "count = 50\n[[rolls]]\nat_ms = 0\ndate = 2027-01-30"),
+            "must be a weekday",
+        ),
+    ] {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn group_lines_and_attach_quotes() {
     let workload = load_clean();
     let [order, package] = &workload.orders[..] else { panic!("expected 2 orders") };
@@ -181,6 +207,13 @@ fn locate_every_error() {
         ("scenario.toml", "pause\"", "slow\"\ncpu_percent = 100", 9, 15, "from 1 to 99"),
         ("scenario.toml", "pause\"", "slow\"\ndisk_operations_per_second = 0", 9, 30, "from 1 to"),
         ("scenario.toml", "pause\"", "pause\"\nlink_delay_ms = 300", 9, 17, "applies only to slow"),
+        ("scenario.toml", "duration_ms = 2", "duration_ms = -inf", 7, 15, "integer from 0 or inf, got -inf"),
+        ("scenario.toml", "2\naction = \"pause", "inf\naction = \"wipe", 7, 15, "inf only for kill"),
+        ("scenario.toml", "venue = 0", "replica = 0", 10, 11, "only to committee gateway"),
+        ("scenario.toml", "venue = 0", "replica = \"leader\"", 10, 11, "\"active\" or a replica's index"),
+        ("scenario.toml", "venue = 0", "site = 0", 10, 8, "only to committee all"),
+        ("scenario.toml", "\"decision\"", "\"all\"\nsite = 0", 10, 8, "requires the scenario's sites"),
+        ("scenario.toml", "[[faults]]", "[sites]\ncount = 0\n[[faults]]", 6, 9, "count must be from 1 to 16"),
         ("scenario.toml", "[1, 4]", "[1, 7]", 11, 9, "from 0 to 6"),
         ("scenario.toml", "fraction = 1", "fraction = nan", 15, 12, "from 0 to 1"),
         ("scenario.toml", "venue = 1", "venue = 2", 18, 9, "venue count 2"),
@@ -218,8 +251,8 @@ fn refuse_the_first_quote_past_the_limit() {
             (text.to_owned() + &rows.collect::<String>()).into()
         })
     };
-    assert_eq!(load_with_dealers(64).unwrap().orders[0].iter_quotes().len(), 64);
-    assert!(load_with_dealers(65).unwrap_err().message.contains("limit of 64 dealers"));
+    assert_eq!(load_with_dealers(128).unwrap().orders[0].iter_quotes().len(), 128);
+    assert!(load_with_dealers(129).unwrap_err().message.contains("limit of 128 dealers"));
 }
 
 #[test]

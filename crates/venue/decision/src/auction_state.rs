@@ -91,7 +91,7 @@ pub(crate) struct TrackedAuction {
     state: AuctionState,
     pub notes: NoteStatus,
     pub is_order_verified: bool,
-    /// Whether the client's gateway has called the order overdue, so that all members must see its proposal.
+    /// Whether the client's gateway has called the order overdue, so that another member may propose it too.
     pub is_overdue: bool,
     /// Whether the client may be revoking its notes, so that only a check of the complete auction counts.
     may_be_revoked: bool,

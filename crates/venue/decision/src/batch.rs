@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::CryptoRng;
-use vireo_crypto::{Commitment, Digest, MerkleTree, PublicKey, Secret, verify_each};
+use vireo_crypto::{
+    Commitment, DecodingHint, Digest, EncodedPoints, HintTable, MerkleTree, PublicKey, Secret, verify_each,
+};
 use vireo_market::{
     Auction, CompleteAuction, CurrencyValue, Match, Response, Unmatched, VerificationError, Verifier,
-    create_matches, messages::QuotedPrices,
+    create_matches, list_auction_points, messages::QuotedPrices,
 };
 use vireo_protocol::{Decision, Nullifier, compute_decision_digests};
 use vireo_prover::{DerivedTrade, RankingWitness, SealedBatch, build_batch_tree, derive_trades};
@@ -47,7 +49,7 @@ impl BatchEntry {
     }
 }
 
-/// What a signer keeps of a match: enough to defend its claim and to repeat its notice.
+/// What a signer keeps of a match: enough to defend its claim and to repeat its notice. It starts with a `TradeHeader`.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TradeRecord {
     pub order_digest: Digest,
@@ -103,16 +105,24 @@ pub(crate) struct VerifiedBatch {
     pub sealed: SealedBatch,
     pub root: Digest,
     pub invalid_parts: Vec<InvalidPart>,
+    /// The argument of the same name.
+    pub hints: Vec<DecodingHint>,
+}
+
+pub(crate) fn list_batch_points(entries: &[BatchEntry]) -> EncodedPoints {
+    list_auction_points(entries.iter().map(|entry| &*entry.auction))
 }
 
 pub(crate) fn verify_batch(
     committee: &Committee,
     entries: Vec<BatchEntry>,
     missing_notes: &MissingNotes,
+    hints: Vec<DecodingHint>,
     rng: &mut impl CryptoRng,
 ) -> VerifiedBatch {
     let parts: Vec<_> = entries.iter().flat_map(BatchEntry::list_unverified_parts).collect();
-    let mut invalid_parts = find_invalid_parts(committee, &parts, rng);
+    let hint_table = list_batch_points(&entries).create_hint_table(&hints);
+    let mut invalid_parts = find_invalid_parts(committee, &parts, &hint_table, rng);
     let (mut valid_entries, mut complete_auctions) = (Vec::new(), Vec::new());
     for entry in &entries {
         if !is_valid_entry(entry, &invalid_parts) {
@@ -175,14 +185,15 @@ pub(crate) fn verify_batch(
         trades,
         trade_terms,
         invalid_parts,
+        hints,
     }
 }
 
 /// Marks the order of each entry as verified, unless it is invalid.
 pub(crate) fn verify_orders(committee: &Committee, entries: &mut [BatchEntry], rng: &mut impl CryptoRng) {
     let unverified = entries.iter().filter(|entry| !entry.is_order_verified);
-    let invalid_parts =
-        find_invalid_parts(committee, &Vec::from_iter(unverified.map(|entry| (entry, Part::Order))), rng);
+    let parts = Vec::from_iter(unverified.map(|entry| (entry, Part::Order)));
+    let invalid_parts = find_invalid_parts(committee, &parts, &HintTable::default(), rng);
     for entry in entries {
         entry.is_order_verified = is_valid_entry(entry, &invalid_parts);
     }
@@ -219,9 +230,10 @@ pub(crate) fn verify_response(
 fn find_invalid_parts(
     committee: &Committee,
     parts: &[(&BatchEntry, Part)],
+    hints: &HintTable,
     rng: &mut impl CryptoRng,
 ) -> Vec<InvalidPart> {
-    let results = verify_each(parts, |group| verify_parts(committee, group, rng));
+    let results = verify_each(parts, |group| verify_parts(committee, group, hints, rng));
     (parts.iter().zip(results))
         .filter_map(|(&(entry, part), result)| {
             Some(InvalidPart { order_digest: entry.order_digest, part, error: result.err()? })
@@ -232,6 +244,7 @@ fn find_invalid_parts(
 fn verify_parts(
     committee: &Committee,
     parts: &[(&BatchEntry, Part)],
+    hints: &HintTable,
     rng: &mut impl CryptoRng,
 ) -> Result<(), VerificationError> {
     let mut verifier = Verifier::new(&committee.configuration, &committee.market);
@@ -249,7 +262,7 @@ fn verify_parts(
             Part::Funding(dealer) => verifier.add_quote_funding(order, order_digest, get_response(dealer))?,
         }
     }
-    verifier.verify(rng)
+    verifier.verify_with_hints(hints, rng)
 }
 
 fn create_record(entry: &BatchEntry, matched: &Match, derived: DerivedTrade) -> TradeRecord {

@@ -2,10 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use foldhash::{HashMap, HashSet};
 use rand::CryptoRng;
 use vireo_crypto::{Digest, PublicKey, Signature, SignatureBatch, SigningKey};
-use vireo_market::{Market, MemberRole, Order, check_order};
+use vireo_market::{Market, Order, check_order};
 use vireo_protocol::{
     Configuration, DecisionCertificate, Revision, Venue, VenueCommittee, VenueId,
     limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM, VENUE_COMMITTEE_SIZE},
@@ -59,8 +58,6 @@ pub(crate) struct Committee {
     /// The accounts of the market's dealers.
     pub dealers: Vec<PublicKey>,
     signing_key: SigningKey,
-    gateways_by_account: HashMap<PublicKey, PublicKey>,
-    gateways: HashSet<PublicKey>,
 }
 
 impl Committee {
@@ -82,19 +79,13 @@ impl Committee {
             own_key,
             dealers: Vec::new(),
             signing_key,
-            gateways_by_account: HashMap::default(),
-            gateways: HashSet::default(),
         };
         committee.set_market(market);
         Ok(committee)
     }
 
     pub fn set_market(&mut self, market: Arc<Market>) {
-        self.gateways_by_account =
-            market.members.iter().map(|member| (member.address.account, member.gateway)).collect();
-        self.gateways = market.members.iter().map(|member| member.gateway).collect();
-        let dealers = market.members.iter().filter(|member| member.role == MemberRole::Dealer);
-        self.dealers = dealers.map(|member| member.address.account).collect();
+        self.dealers = market.list_dealers().map(|member| member.address.account).collect();
         self.market = market;
     }
 
@@ -146,7 +137,7 @@ impl Committee {
     }
 
     pub fn find_gateway(&self, account: &PublicKey) -> Option<PublicKey> {
-        self.gateways_by_account.get(account).copied()
+        self.market.get_member_by_account(account).map(|member| member.gateway)
     }
 
     pub fn find_client_gateway(&self, order: &Order) -> Option<PublicKey> {
@@ -154,7 +145,7 @@ impl Committee {
     }
 
     pub fn is_gateway(&self, key: &PublicKey) -> bool {
-        self.gateways.contains(key)
+        self.market.get_gateways().contains(key)
     }
 
     /// Returns whether `order` fails under this member's market, and claims a later one.

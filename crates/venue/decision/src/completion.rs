@@ -22,6 +22,7 @@ pub(crate) enum CompletionKind {
     OrdersVerified(Vec<BatchEntry>),
     Synced { root: Digest },
     CursorSynced,
+    CertificateSynced,
     NoTradesSynced(Vec<NoTrade>),
     Defended(DefenceResult),
     Archived(anyhow::Result<Archived>),

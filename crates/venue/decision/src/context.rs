@@ -16,6 +16,7 @@ use crate::{
     delivery::Delivery,
     disputes::Disputes,
     metrics::Metrics,
+    pacing::Pacing,
     peer::PeerMessage,
     quotas::WorkQuotas,
 };
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub delivery: Delivery,
     pub disputes: Disputes,
     pub metrics: Metrics,
+    pub pacing: Pacing,
 }
 
 impl Context {

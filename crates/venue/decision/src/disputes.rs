@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use vireo_crypto::{PublicKey, Secret};
-use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
+use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_protocol::{
-    Stream, VenueId,
-    rpc::{Cursor, LedgerResponse},
+    BondBalance, StateKey, StateValue, Stream, VenueId, VenueStatus,
+    rpc::{Cursor, LedgerResponse, Query},
     wire::encode,
 };
 use vireo_prover::{DefenceBatch, DefenceResult, Defender};
@@ -20,6 +20,8 @@ use crate::{
 
 /// The least ledger time between two prunes of the log, each of which costs a sync.
 const PRUNE_INTERVAL_MS: u64 = 5_000;
+/// The least time between two reads of the venue's bond and status.
+const STATE_READ_INTERVAL_MS: u64 = 1_000;
 
 pub(crate) struct Disputes {
     ledger: LedgerClient,
@@ -37,6 +39,10 @@ pub(crate) struct Disputes {
     /// The highest retention key of a batch in the log.
     max_retention_ms: u64,
     pruned_ms: u64,
+    /// The result of the last [`Self::refresh_venue_state`].
+    pub venue_state: Option<(BondBalance, VenueStatus)>,
+    /// `None` while a read is outstanding.
+    next_state_read_ms: Option<u64>,
 }
 
 impl Disputes {
@@ -53,6 +59,8 @@ impl Disputes {
             logged_sequence: 0,
             max_retention_ms: 0,
             pruned_ms: 0,
+            venue_state: None,
+            next_state_read_ms: Some(0),
         }
     }
 
@@ -80,6 +88,15 @@ impl Disputes {
     pub fn submit_evidence(&mut self, now_ms: u64, result: DefenceResult, effects: &mut Effects) {
         if let Some(submission) = self.defender.complete_job(now_ms, result) {
             self.ledger.submit(now_ms, submission, &mut effects.outbox);
+        }
+    }
+
+    /// Starts a read of [`Self::venue_state`], unless the last one is recent.
+    pub fn refresh_venue_state(&mut self, now_ms: u64, committee: &Committee, effects: &mut Effects) {
+        if self.next_state_read_ms.take_if(|read_ms| *read_ms <= now_ms).is_some() {
+            let keys =
+                vec![StateKey::Bond(committee.get_venue().bond_account), StateKey::Venue(committee.venue)];
+            self.ledger.read(now_ms, Query::State { keys }, &mut effects.outbox);
         }
     }
 
@@ -129,7 +146,20 @@ impl Disputes {
                 self.completed_ms.get_or_insert(now_ms);
                 self.defender.prune_witnesses(header.ledger_time_ms);
             }
-            LedgerUpdate::Submission { .. } | LedgerUpdate::Withheld { .. } | LedgerUpdate::Read { .. } => {}
+            LedgerUpdate::Read { result, .. } => {
+                self.next_state_read_ms = Some(now_ms + STATE_READ_INTERVAL_MS);
+                if let Ok(VerifiedRead::State { values, .. }) = result {
+                    let (bond, status) = self.venue_state.insert(Default::default());
+                    for value in values.iter().flatten() {
+                        match value {
+                            StateValue::Bond(value) => *bond = *value,
+                            StateValue::Venue(value) => *status = *value,
+                            _ => {}
+                        }
+                    }
+                }
+            }
+            LedgerUpdate::Submission { .. } | LedgerUpdate::Withheld { .. } => {}
         }
     }
 

@@ -6,11 +6,10 @@
 
 use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
-use vireo_crypto::{Digest, PublicKey, Signature};
-use vireo_market::messages::{CertificateRequest, ToMember};
+use vireo_crypto::{Digest, Signature};
+use vireo_market::messages::CertificateRequest;
 use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE, wire::encode};
 use vireo_prover::DefenceBatch;
-use vireo_rounds::RoundQueues;
 
 use crate::{
     auctioneer::Auctioneer,
@@ -25,20 +24,18 @@ use crate::{
     notices::{report_covers, report_no_trades, report_shortfalls},
     peer::PeerMessage,
     store::Store,
+    wins::WinReports,
 };
 
 const FIRST_FETCH_DELAY_MS: u64 = 500;
 const FETCH_INTERVAL_MS: u64 = 2_000;
 /// A watcher that asks for a decision causes a fetch at once, but at most one for a batch in this time.
 const MIN_FETCH_INTERVAL_MS: u64 = 100;
-/// The least time between two reports of wins to one gateway.
-const WIN_INTERVAL_MS: u64 = 100;
 
 pub(crate) struct Endorser {
     store: Store,
     no_trades: NoTrades,
-    /// As (order digest, winner), for the winners' gateways.
-    wins: RoundQueues<(Digest, PublicKey)>,
+    wins: WinReports,
     pub drop_copy: DropCopy,
     pub missed_notices: MissedNotices,
     /// (local time at which to ask for the certificate, root)
@@ -64,7 +61,6 @@ impl Endorser {
             fetch_timers,
             own_endorsements,
         };
-        endorser.wins.interval_ms = WIN_INTERVAL_MS;
         let (mut dispute_sequence, mut entries) = (0, entries.into_iter().peekable());
         context.disputes.has_restarted = entries.peek().is_some();
         for (entry_index, entry) in entries.enumerate() {
@@ -74,7 +70,7 @@ impl Endorser {
                 {
                     let root = build_decision_tree(&trades, seal).get_root();
                     if endorser.store.get(&root).is_none() {
-                        let batch = endorser.store.insert(root, coordinator, trades, seal);
+                        let batch = endorser.store.insert(root, coordinator, &trades, seal);
                         context.disputes.record_retention(batch.get_retention_ms(&parameters));
                         endorser.fetch_timers.insert((FIRST_FETCH_DELAY_MS, root));
                     }
@@ -141,12 +137,17 @@ impl Endorser {
     ) {
         let VerifiedBatch { auctions, trades, trade_terms, sealed, root, .. } = batch;
         report_shortfalls(context, &auctions);
+        for dealer in auctions.iter().flat_map(|verified| &verified.shortfall_dealers) {
+            if let Some(gateway) = context.committee.find_gateway(dealer) {
+                self.wins.record_shortfall(context.now_ms, gateway);
+            }
+        }
         self.log_no_trades(context, auctioneer, &auctions);
         if !trades.is_empty() && self.store.get(&root).is_none() {
             let (trades, seal) = (Arc::<[_]>::from(trades), Some(sealed.seal));
             let entry = encode(&LogEntry::Batch { coordinator, trades: trades.clone(), seal });
             self.missed_notices.logged_byte_count += entry.len();
-            let signed = self.store.insert(root, coordinator, trades, seal);
+            let signed = self.store.insert(root, coordinator, &trades, seal);
             signed.sync_waiters = Some(BTreeSet::new());
             let retention_ms = signed.get_retention_ms(&context.committee.configuration.parameters);
             if !trade_terms.is_empty() {
@@ -253,21 +254,25 @@ impl Endorser {
     ) {
         let certificate = Arc::new(certificate);
         if let Some(retention_ms) = self.attach_certificate(context, certificate.clone()) {
+            // Without it, a member that is down until the batch expires keeps no notice for an absent gateway.
+            let batch = self.store.get(&certificate.root);
+            let is_synced = batch.is_some_and(|batch| self.missed_notices.has_absent_gateway(context, batch));
             context.effects.append_entry(
                 encode(&LogEntry::Certificate(Cow::Borrowed(&certificate))),
                 retention_ms,
-                None,
+                is_synced.then_some(Completion(CompletionKind::CertificateSynced)),
             );
-            for trade in self.store.get(&certificate.root).iter().flat_map(|batch| batch.trades.iter()) {
+            for trade in self.store.get(&certificate.root).iter().flat_map(|batch| batch.trades.list_trades())
+            {
                 if let Some(winner) = trade.get_winner()
                     && let Some(gateway) = context.committee.find_gateway(&winner)
                 {
-                    self.wins.push(gateway, (trade.order_digest, winner));
+                    self.wins.push_win(context.now_ms, gateway, (trade.order_digest, winner));
                 }
             }
         }
         if let Some(batch) = self.store.get(&certificate.root).filter(|batch| batch.sealed.is_some()) {
-            batch.trades.iter().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
+            batch.trades.list_headers().for_each(|trade| auctioneer.remove_auction(&trade.order_digest));
             if batch.coordinator != context.committee.own_index {
                 context.delivery.schedule_offer(context.now_ms, &certificate);
             }
@@ -282,10 +287,13 @@ impl Endorser {
     ) -> Option<u64> {
         let batch = self.store.set_certificate(context.now_ms, certificate.clone())?;
         self.missed_notices.request_probes(context, batch);
-        let leaves = batch.trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
         let defences = match &batch.sealed {
             Some(sealed) => DefenceBatch::from_manifest(certificate, &sealed.manifest, sealed.seal),
-            None => DefenceBatch::new(certificate, leaves, batch.seal, batch.get_expiry_ms()),
+            None => {
+                let trades = Vec::from_iter(batch.trades.list_trades());
+                let leaves = trades.iter().map(|trade| (&trade.decision, trade.witness.as_ref()));
+                DefenceBatch::new(certificate, leaves, batch.seal, batch.get_expiry_ms())
+            }
         };
         context.disputes.insert_batch(context.now_ms, defences);
         Some(batch.get_retention_ms(&context.committee.configuration.parameters))
@@ -363,7 +371,7 @@ impl Endorser {
 
     pub fn advance(&mut self, context: &mut Context) {
         self.store.remove_old_auctions(context.now_ms);
-        self.wins.send_due_rounds(context.now_ms, &mut context.effects.outbox, ToMember::Wins);
+        self.wins.send_due_reports(context.now_ms, &mut context.effects.outbox);
         while let Some(&(timer_ms, root)) = self.fetch_timers.first() {
             let is_missing = self.store.is_uncertified(&root);
             if is_missing && context.now_ms < timer_ms {

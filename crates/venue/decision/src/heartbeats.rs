@@ -3,15 +3,16 @@
 use foldhash::HashMap;
 use vireo_crypto::PublicKey;
 use vireo_market::{
-    messages::SilentDealer,
-    timing::{MAX_WAIT_MS, SILENCE_GRACE_MS},
+    messages::{Heartbeat, SilentDealer},
+    timing::{HEARTBEAT_INTERVAL_MS, IDLE_HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS, SILENCE_GRACE_MS},
 };
 
 use crate::context::Context;
 
 /// A gateway's latest heartbeat.
 struct GatewayStatus {
-    received_ms: u64,
+    /// The time of its arrival, plus any time by which the next one is announced to be later than usual.
+    present_ms: u64,
     /// Each dealer that it lists as absent, with the time of the last heartbeat that did not, if there was one.
     absent_dealers: HashMap<PublicKey, Option<u64>>,
 }
@@ -22,17 +23,19 @@ pub(crate) struct Heartbeats {
 }
 
 impl Heartbeats {
-    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey, absent_dealers: Vec<PublicKey>) {
-        let absent_dealers = absent_dealers
+    pub fn record_heartbeat(&mut self, now_ms: u64, gateway: PublicKey, heartbeat: Heartbeat) {
+        let delay_ms = if heartbeat.is_idle { IDLE_HEARTBEAT_INTERVAL_MS - HEARTBEAT_INTERVAL_MS } else { 0 };
+        let absent_dealers = heartbeat
+            .absent_dealers
             .into_iter()
             .map(|dealer| (dealer, self.find_present_ms(&gateway, &dealer)))
             .collect();
-        self.gateways.insert(gateway, GatewayStatus { received_ms: now_ms, absent_dealers });
+        self.gateways.insert(gateway, GatewayStatus { present_ms: now_ms + delay_ms, absent_dealers });
     }
 
     fn find_present_ms(&self, gateway: &PublicKey, dealer: &PublicKey) -> Option<u64> {
         let status = self.gateways.get(gateway)?;
-        status.absent_dealers.get(dealer).copied().unwrap_or(Some(status.received_ms))
+        status.absent_dealers.get(dealer).copied().unwrap_or(Some(status.present_ms))
     }
 
     /// Returns for how long `dealer` has not been present, if that makes it silent.
@@ -47,7 +50,7 @@ impl Heartbeats {
             None if disputes.has_restarted => (disputes.completed_ms?, min_silence_ms.max(SILENCE_GRACE_MS)),
             None => (disputes.completed_ms?, min_silence_ms),
         };
-        Some(context.now_ms - since_ms).filter(|silence_ms| *silence_ms >= min_silence_ms)
+        context.now_ms.checked_sub(since_ms).filter(|silence_ms| *silence_ms >= min_silence_ms)
     }
 
     pub fn list_silent_dealers(&self, context: &Context) -> Vec<SilentDealer> {

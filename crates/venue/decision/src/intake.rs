@@ -13,6 +13,7 @@ use crate::{
     auctioneer::Auctioneer,
     context::Context,
     endorser::Endorser,
+    load::LoadMeter,
     notices::Notifier,
 };
 
@@ -41,6 +42,7 @@ pub(crate) struct Intake<'a> {
     pub gateway: PublicKey,
     /// How long the oldest closed auction has waited for its certificate.
     pub backlog_ms: u64,
+    pub load_meter: &'a mut LoadMeter,
 }
 
 impl Intake<'_> {
@@ -51,9 +53,10 @@ impl Intake<'_> {
         assignment: Assignment,
     ) {
         let credit = if self.is_over_share(MAX_BACKLOG_MS) { 0 } else { MAX_CREDIT };
+        let load = self.load_meter.get_load(self.context.now_ms);
         let silent_dealers = (assignment != Assignment::Leader)
             .then(|| self.auctioneer.heartbeats.list_silent_dealers(self.context));
-        self.context.send(self.gateway, &ToMember::Acknowledgement { round, credit, silent_dealers });
+        self.context.send(self.gateway, &ToMember::Acknowledgement { round, credit, load, silent_dealers });
         for (order, waiver) in orders {
             if self.context.committee.find_client_gateway(&order) == Some(self.gateway) {
                 self.handle_order(Arc::unwrap_or_clone(order), waiver, assignment);
@@ -79,6 +82,9 @@ impl Intake<'_> {
             self.context.send(gateway, &ToMember::Unmatched(vec![(order_digest, reason.clone())]));
         }
         if self.auctioneer.is_coordinating(&order_digest) {
+            if assignment != Assignment::Leader {
+                self.auctioneer.mark_overdue(&order_digest);
+            }
             return self.auctioneer.handle_waivers(self.context, gateway, waiver);
         }
         let is_cancelled = waiver.is_some_and(|waiver| waiver.is_cancellation());
@@ -94,6 +100,7 @@ impl Intake<'_> {
             if let Some(tracked) = self.find_signed_auction(order_digest) {
                 self.auctioneer.propose_again(self.context.now_ms, gateway, tracked);
             } else if is_cancelled || !no_trades.contains(&order_digest) {
+                self.load_meter.record_auction(self.context.now_ms);
                 self.auctioneer.open_auction(
                     self.context,
                     gateway,

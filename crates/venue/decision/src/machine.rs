@@ -16,7 +16,7 @@ use vireo_protocol::{
     rpc::LedgerResponse,
     wire::{Channel, Envelope},
 };
-use vireo_runtime::{Core, Input};
+use vireo_runtime::{Core, CpuPressure, Input};
 
 use crate::{
     auctioneer::Auctioneer,
@@ -32,6 +32,7 @@ use crate::{
     metrics::Metrics,
     note_reads::MIN_REQUEST_ID,
     notices::{Notifier, relay_price, send_decisions},
+    pacing::Pacing,
     peer::PeerMessage,
     quotas::{WorkQuotas, estimate_gateway_cost, estimate_peer_cost},
     signer::Signer,
@@ -68,6 +69,7 @@ impl DecisionCore {
             delivery: Delivery::default(),
             disputes: Disputes::new(&committee, seed),
             metrics: Metrics::new(),
+            pacing: Pacing::new(CpuPressure::NONE, Default::default()),
             committee,
         };
         Ok(Self {
@@ -86,12 +88,6 @@ impl DecisionCore {
     pub fn with_drop_copy(mut self, directory: PathBuf, reader_keys: Vec<PublicKey>) -> Self {
         Arc::make_mut(&mut self.context.committee).has_drop_copy = !reader_keys.is_empty();
         self.endorser.drop_copy.open_archive(directory, reader_keys);
-        self
-    }
-
-    /// Paces the batches for a node with `worker_count` worker threads.
-    pub fn with_worker_count(mut self, worker_count: usize) -> Self {
-        self.coordinator.set_worker_count(worker_count);
         self
     }
 
@@ -140,10 +136,10 @@ impl DecisionCore {
                 }
             }
             Channel::Heartbeat if context.committee.is_gateway(&peer) => {
-                if let Ok(Heartbeat { absent_dealers }) = envelope.decode()
-                    && absent_dealers.len() <= context.committee.market.members.len()
+                if let Ok(heartbeat) = envelope.decode::<Heartbeat>()
+                    && heartbeat.absent_dealers.len() <= context.committee.market.members.len()
                 {
-                    self.auctioneer.heartbeats.record_heartbeat(context.now_ms, peer, absent_dealers)
+                    self.auctioneer.heartbeats.record_heartbeat(context.now_ms, peer, heartbeat)
                 }
             }
             Channel::BatchBody => {
@@ -203,7 +199,8 @@ impl DecisionCore {
         // Without an acknowledgement, the gateway turns to another member.
         if takes_orders {
             let backlog_ms = coordinator.get_backlog_ms(context.now_ms);
-            Intake { context, auctioneer, notifier, endorser, gateway: sender, backlog_ms }
+            let load_meter = &mut coordinator.load_meter;
+            Intake { context, auctioneer, notifier, endorser, gateway: sender, backlog_ms, load_meter }
                 .handle_round(round, orders, assignment);
         }
     }
@@ -271,7 +268,7 @@ impl DecisionCore {
             CompletionKind::OrdersVerified(entries) => auctioneer.handle_verified_orders(context, entries),
             CompletionKind::Synced { root } => endorser.handle_synced_batch(context, root),
             CompletionKind::NoTradesSynced(results) => endorser.handle_synced_no_trades(context, results),
-            CompletionKind::CursorSynced => {}
+            CompletionKind::CursorSynced | CompletionKind::CertificateSynced => {}
             CompletionKind::Archived(result) => {
                 endorser.drop_copy.handle_archived(result, &mut context.effects)
             }
@@ -395,6 +392,12 @@ impl Core for DecisionCore {
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
         self.find_deadline_ms().map(|deadline_ms| self.clock.compute_driver_time_ms(deadline_ms))
+    }
+
+    fn set_cpu_pressure(&mut self, pressure: CpuPressure) {
+        self.coordinator.load_meter.cpu_pressure = pressure;
+        self.context.pacing =
+            Pacing::new(pressure, self.coordinator.load_meter.get_load(self.context.now_ms));
     }
 
     fn get_ledger_header(&self) -> Option<&Header> {

@@ -15,8 +15,8 @@ use vireo_market::messages::{SealedNotice, ToMember};
 use vireo_protocol::{DecisionCertificate, wire::encode};
 
 use crate::{
-    batch::TradeRecord, book::count_bytes, completion::Effects, context::Context, log_entry::LogEntry,
-    notices::create_notices, store::SignedBatch,
+    book::count_bytes, completion::Effects, context::Context, encoded_trades::TradeHeader,
+    log_entry::LogEntry, notices::create_notices, store::SignedBatch,
 };
 
 /// Past this size, a gateway's oldest notices are dropped.
@@ -80,9 +80,17 @@ impl MissedNotices {
         self.connection_times_ms.remove(peer);
     }
 
+    /// Returns whether the gateway of any client of `batch` is disconnected.
+    pub fn has_absent_gateway(&self, context: &Context, batch: &SignedBatch) -> bool {
+        let mut gateways =
+            batch.trades.list_headers().filter_map(|trade| context.committee.find_gateway(&trade.client));
+        gateways.any(|gateway| !self.connection_times_ms.contains_key(&gateway))
+    }
+
     /// Records that `batch` has just been certified.
     pub fn request_probes(&mut self, context: &Context, batch: &SignedBatch) {
-        let gateways = batch.trades.iter().filter_map(|trade| context.committee.find_gateway(&trade.client));
+        let gateways =
+            batch.trades.list_headers().filter_map(|trade| context.committee.find_gateway(&trade.client));
         self.unprobed_gateways.extend(gateways);
     }
 
@@ -102,7 +110,7 @@ impl MissedNotices {
     pub fn add_batch(&mut self, context: &mut Context, ledger_time_ms: u64, batch: &SignedBatch) {
         let Some(certificate) = &batch.certificate else { return };
         let committee = &context.committee;
-        let is_missed = |trade: &TradeRecord| {
+        let is_missed = |trade: &TradeHeader| {
             committee.find_gateway(&trade.client).is_some_and(|gateway| {
                 self.connection_times_ms.get(&gateway).is_none_or(|time_ms| *time_ms >= batch.certified_ms)
             })

@@ -13,10 +13,10 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
     let trusted_peers: Vec<_> =
-        market.members.iter().map(|member| member.gateway).chain(config.drop_copy_keys.clone()).collect();
+        market.get_gateways().iter().copied().chain(config.drop_copy_keys.clone()).collect();
     run_node(config, trusted_peers, |NodeContext { configuration, signing_key, seed, entries, .. }| {
         let own_key = signing_key.get_public_key();
-        let (joining_seed, worker_count) = (seed.clone(), config.worker_thread_count);
+        let joining_seed = seed.clone();
         let (drop_copy_directory, reader_keys) =
             (config.data_directory.join("drop-copy"), config.drop_copy_keys.clone());
         let create_core = move |configuration: &Arc<Configuration>, entries: Vec<Vec<u8>>| {
@@ -27,7 +27,6 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
                 &seed,
                 entries,
             )?
-            .with_worker_count(worker_count)
             .with_drop_copy(drop_copy_directory.clone(), reader_keys.clone());
             anyhow::Ok(
                 MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed)

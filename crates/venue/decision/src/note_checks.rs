@@ -1,10 +1,10 @@
-//! Lets an auction have an award only once its order is valid and its client's notes are on the ledger.
+//! Lets an auction have an award only once its order is valid and its client's notes, if it has any, are on the ledger.
 //!
 //! Until then the auction runs as one without a winner, so a client without the funds learns nothing from it. The check
 //! starts at the first quote that could win: it overlaps the other dealers' answers, and settlement nodes see nothing
 //! of an order without such a quote. See `journal/note-checks.md`.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
@@ -24,11 +24,15 @@ use crate::{
 /// This share of the quote timeout before a no-match result is due, all members start to confirm that a note is missing, so that
 /// the no-match result is on time. Until then the note is likely the output of a split that the ledger is about to execute.
 const TALLY_LEAD_PERCENT: u64 = 35;
+/// The lookups of notes that a node lacks are repeated at multiples of this time.
+const REPEAT_INTERVAL_MS: u64 = 20;
 
 pub(crate) struct NoteChecks {
     /// The orders of the next check.
     queue: Vec<Digest>,
     next_check_ms: u64,
+    /// The orders whose lookups are repeated, each with its due time, oldest first.
+    repeats: VecDeque<(u64, Digest)>,
     reads: NoteReads,
 }
 
@@ -45,12 +49,18 @@ fn is_check_open(tracked: &TrackedAuction) -> bool {
 
 impl NoteChecks {
     pub fn new(retention_ms: u64, rng: &mut impl RngExt) -> Self {
-        Self { queue: Vec::new(), next_check_ms: 0, reads: NoteReads::new(retention_ms, rng) }
+        Self {
+            queue: Vec::new(),
+            next_check_ms: 0,
+            repeats: VecDeque::new(),
+            reads: NoteReads::new(retention_ms, rng),
+        }
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
         let check_ms = (!self.queue.is_empty()).then_some(self.next_check_ms);
-        check_ms.into_iter().chain(self.reads.get_next_deadline_ms()).min()
+        let repeat_ms = self.repeats.front().map(|(due_ms, _)| *due_ms);
+        check_ms.into_iter().chain(repeat_ms).chain(self.reads.get_next_deadline_ms()).min()
     }
 
     pub fn start_check(&mut self, order_digest: Digest) {
@@ -61,10 +71,13 @@ impl NoteChecks {
         notes.into_iter().for_each(|note| _ = self.reads.start_tally(now_ms, note));
     }
 
-    /// `interval_ms` is the least time between two checks, each of which costs a job and a read.
-    pub fn advance(&mut self, context: &mut Context, book: &Book, interval_ms: u64) {
+    pub fn advance(&mut self, context: &mut Context, book: &Book) {
+        while let Some((_, order_digest)) = self.repeats.pop_front_if(|(due_ms, _)| *due_ms <= context.now_ms)
+        {
+            self.queue.push(order_digest);
+        }
         if !self.queue.is_empty() && self.next_check_ms <= context.now_ms {
-            self.next_check_ms = context.now_ms + interval_ms;
+            self.next_check_ms = context.now_ms + context.pacing.get_note_check_interval_ms();
             // A job that shared the auction would make its next response copy the earlier ones too.
             let copy_order = |tracked: &TrackedAuction| BatchEntry {
                 order_digest: tracked.order_digest,
@@ -91,14 +104,14 @@ impl NoteChecks {
         self.reads.send_requests(context.now_ms, nodes, min_height, &mut context.effects.outbox);
     }
 
-    /// Looks up the notes of those of `entries` whose orders are valid, and returns the others.
+    /// Looks up the notes of those of `entries` whose orders are valid and not netted, and returns the others.
     pub fn handle_verified_orders(
         &mut self,
         now_ms: u64,
         book: &mut Book,
         entries: Vec<BatchEntry>,
     ) -> Vec<Digest> {
-        let (mut orders, mut invalid_digests) = (Vec::new(), Vec::new());
+        let (mut orders, mut checked_digests) = (Vec::new(), Vec::new());
         for entry in entries {
             let tracked = book.get_mut(&entry.order_digest);
             let Some(tracked) = tracked.filter(|tracked| is_check_open(tracked)) else { continue };
@@ -107,7 +120,10 @@ impl NoteChecks {
                 entry.is_order_verified && entry.auction.order == *tracked.get_order();
             if !tracked.is_order_verified {
                 tracked.notes = NoteStatus::InvalidOrder;
-                invalid_digests.push(entry.order_digest);
+                checked_digests.push(entry.order_digest);
+            } else if tracked.get_order().get_authorization().is_netted {
+                tracked.notes = NoteStatus::Confirmed;
+                checked_digests.push(entry.order_digest);
             } else {
                 let order = tracked.get_order().get_authorization();
                 orders
@@ -115,7 +131,7 @@ impl NoteChecks {
             }
         }
         self.reads.start_lookups(now_ms, orders);
-        invalid_digests
+        checked_digests
     }
 
     /// Returns the orders whose [`NoteStatus`] has changed.
@@ -170,7 +186,7 @@ impl NoteChecks {
         if self.reads.is_missing(&note) == Some(true) {
             tracked.notes = NoteStatus::Missing(note_id);
         }
-        self.queue.push(order_digest);
+        self.repeats.push_back(((context.now_ms + 1).next_multiple_of(REPEAT_INTERVAL_MS), order_digest));
         let lead_ms = context.committee.market.quote_timeout_ms * TALLY_LEAD_PERCENT / 100;
         context.now_ms + lead_ms >= tracked.get_no_match_ms() && self.reads.start_tally(context.now_ms, note)
     }

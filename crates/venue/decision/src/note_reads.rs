@@ -9,16 +9,17 @@ use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_protocol::{
     Nullifier,
-    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_QUORUM},
     rpc::{LedgerRequest, MAX_NOTES_PER_QUERY, Query, ReadRequest, ReadResult},
     wire::Outbox,
 };
+
+use crate::note_source::NoteSource;
 
 /// The ledger client's request ids are lower.
 pub(crate) const MIN_REQUEST_ID: u64 = 3 << 62;
 /// How long beyond twice the last latency the preferred node has before all nodes are asked.
 const WIDEN_TIMEOUT_MS: u64 = 50;
-const MAX_LATENCY_MS: u64 = 100;
 const RETRY_INTERVAL_MS: u64 = 250;
 /// The least time between two polls of all nodes for missing notes.
 const POLL_INTERVAL_MS: u64 = 50;
@@ -68,10 +69,7 @@ impl Tally {
 
 pub(crate) struct NoteReads {
     lookups: BTreeMap<u64, Lookup>,
-    /// The node that lookups go to, until it is late or other nodes contradict it.
-    preferred_index: usize,
-    /// The duration of the last lookup.
-    latency_ms: u64,
+    source: NoteSource,
     tallies: BTreeMap<OrderNote, Tally>,
     /// When each tally is forgotten, oldest first.
     tally_expiries: VecDeque<(u64, OrderNote)>,
@@ -87,8 +85,7 @@ impl NoteReads {
     pub fn new(retention_ms: u64, rng: &mut impl RngExt) -> Self {
         Self {
             lookups: BTreeMap::new(),
-            preferred_index: rng.random_range(0..SETTLEMENT_NODE_COUNT),
-            latency_ms: 0,
+            source: NoteSource::new(rng),
             tallies: BTreeMap::new(),
             tally_expiries: VecDeque::new(),
             undecided_notes: BTreeSet::new(),
@@ -113,7 +110,7 @@ impl NoteReads {
                 orders: Vec::new(),
                 started_ms: now_ms,
                 due_ms: now_ms,
-                first_index: self.preferred_index,
+                first_index: self.source.get_preferred_index(),
                 send_count: 0,
             };
             self.lookups.entry(self.next_request_id).or_insert(lookup).orders.push(order);
@@ -155,11 +152,15 @@ impl NoteReads {
         self.lookups.retain(|_, lookup| now_ms - lookup.started_ms < self.retention_ms);
         for (&request_id, lookup) in self.lookups.iter_mut().filter(|(_, lookup)| lookup.due_ms <= now_ms) {
             let (nodes, timeout_ms) = match lookup.send_count {
-                0 => (&nodes[lookup.first_index..][..1], WIDEN_TIMEOUT_MS + 2 * self.latency_ms),
+                0 => (&nodes[lookup.first_index..][..1], WIDEN_TIMEOUT_MS + 2 * self.source.get_latency_ms()),
                 _ => (nodes, RETRY_INTERVAL_MS.max(now_ms - lookup.started_ms)),
             };
             (lookup.due_ms, lookup.send_count) = (now_ms + timeout_ms, lookup.send_count + 1);
             send_query(request_id, nodes, lookup.orders.iter().flat_map(|(_, ids)| ids).copied().collect());
+        }
+        if !self.lookups.is_empty() && self.source.start_due_probe(now_ms, self.next_request_id + 1) {
+            self.next_request_id += 1;
+            send_query(self.next_request_id, nodes, Vec::new());
         }
         while let Some((_, note)) = self.tally_expiries.pop_front_if(|(expiry_ms, _)| *expiry_ms <= now_ms) {
             self.tallies.remove(&note);
@@ -184,9 +185,15 @@ impl NoteReads {
         request_id: u64,
         result: ReadResult,
     ) -> Vec<NoteUpdate> {
-        let answers = if let ReadResult::Notes(answers) = result { answers } else { Vec::new() };
+        let answers = match result {
+            ReadResult::Notes(answers) => {
+                self.source.record_answer(now_ms, node_index, request_id);
+                answers
+            }
+            _ => Vec::new(),
+        };
         let Entry::Occupied(mut entry) = self.lookups.entry(request_id) else {
-            return self.count_answers(node_index, request_id, answers);
+            return self.count_answers(now_ms, node_index, request_id, answers);
         };
         let lookup = entry.get_mut();
         if lookup.send_count <= 1 && node_index != lookup.first_index {
@@ -199,9 +206,9 @@ impl NoteReads {
             return Vec::new();
         }
         let (lookup, mut answers) = (entry.remove(), answers.into_iter());
-        self.latency_ms = MAX_LATENCY_MS.min(now_ms - lookup.started_ms);
+        self.source.record_latency(now_ms - lookup.started_ms);
         if lookup.send_count > 1 {
-            self.preferred_index = node_index;
+            self.source.replace_node(now_ms, lookup.first_index, node_index);
         }
         let create_update = |(order_digest, mut note_ids): OrderInputs| {
             note_ids.retain(|_| answers.next() == Some(false));
@@ -212,7 +219,13 @@ impl NoteReads {
         lookup.orders.into_iter().map(create_update).collect()
     }
 
-    fn count_answers(&mut self, node_index: usize, request_id: u64, answers: Vec<bool>) -> Vec<NoteUpdate> {
+    fn count_answers(
+        &mut self,
+        now_ms: u64,
+        node_index: usize,
+        request_id: u64,
+        answers: Vec<bool>,
+    ) -> Vec<NoteUpdate> {
         let (mut updates, mut is_lookup_refuted) = (Vec::new(), false);
         for (note, is_unspent) in self.polls.get(&request_id).into_iter().flatten().zip(answers) {
             let Some(tally) = self.tallies.get_mut(note).filter(|tally| tally.is_missing().is_none()) else {
@@ -226,8 +239,55 @@ impl NoteReads {
             }
         }
         if is_lookup_refuted {
-            self.preferred_index = node_index;
+            self.source.replace_node(now_ms, self.source.get_preferred_index(), node_index);
         }
         updates
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::ChaCha12Rng};
+    use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+
+    use super::*;
+
+    const NEAR_INDEX: usize = 9;
+    /// It answers an empty query fastest, and no other.
+    const FAULTY_INDEX: usize = 3;
+
+    #[test]
+    fn ask_the_nearest_node_that_answers_lookups() {
+        let nodes: [_; SETTLEMENT_NODE_COUNT] = std::array::from_fn(|index| PublicKey([index as u8; 32]));
+        let mut reads = NoteReads::new(1_000, &mut ChaCha12Rng::seed_from_u64(1));
+        let (mut answers, mut latencies_ms) = (BTreeSet::new(), Vec::new());
+        for now_ms in 0..20_000 {
+            if now_ms % 200 == 0 {
+                reads.start_lookups(now_ms, vec![(Digest::default(), vec![Nullifier([1; 32])])]);
+            }
+            let mut outbox = Outbox::default();
+            reads.send_requests(now_ms, &nodes, 0, &mut outbox);
+            for envelope in outbox.envelopes {
+                let Ok(LedgerRequest::Read(ReadRequest { request_id, query: Query::Notes(ids), .. })) =
+                    envelope.decode()
+                else {
+                    panic!("only notes are read");
+                };
+                let index = usize::from(envelope.peer.0[0]);
+                let latency_ms = match index {
+                    FAULTY_INDEX if ids.is_empty() => 1,
+                    FAULTY_INDEX => continue,
+                    NEAR_INDEX => 2,
+                    _ => 30,
+                };
+                answers.insert((now_ms + latency_ms, index, request_id, ids.len()));
+            }
+            for (_, index, request_id, count) in answers.extract_if(.., |(due_ms, ..)| *due_ms == now_ms) {
+                let updates =
+                    reads.handle_result(now_ms, index, request_id, ReadResult::Notes(vec![true; count]));
+                latencies_ms.extend(updates.iter().map(|_| now_ms % 200));
+            }
+        }
+        assert_eq!((latencies_ms[0], &latencies_ms[3..]), (30, &[2; 97][..]));
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Digest, Signature};
+use vireo_crypto::{DecodingHint, Digest, Signature};
 use vireo_market::Auction;
 use vireo_protocol::{
     DecisionCertificate, Nullifier, Revision,
@@ -28,6 +28,8 @@ pub struct Proposal {
     pub is_verified: bool,
     pub auctions: Vec<Arc<Auction>>,
     pub missing_notes: MissingNotes,
+    /// Those of [`vireo_market::list_auction_points`], or none. They affect only the time that verification takes.
+    pub hints: Vec<DecodingHint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Digest, Signature};
+use vireo_crypto::{DecodingHint, Digest, Signature};
 use vireo_protocol::{DecisionCertificate, limits::VENUE_COMMITTEE_SIZE};
 
 use crate::{
@@ -20,6 +20,7 @@ pub(crate) struct PendingBatch {
     id: u64,
     pub entries: Vec<BatchEntry>,
     pub missing_notes: MissingNotes,
+    pub hints: Vec<DecodingHint>,
     pub has_overdue_order: bool,
     /// When its oldest auction closed.
     pub closed_ms: u64,
@@ -77,6 +78,7 @@ impl PendingBatch {
             is_verified: self.root.is_some(),
             auctions: self.entries.iter().map(|entry| entry.auction.clone()).collect(),
             missing_notes: self.missing_notes.clone(),
+            hints: self.hints.clone(),
         };
         let keys = members.into_iter().map(|member| context.committee.get_key(member));
         context.effects.outbox.broadcast(keys, &PeerMessage::Proposal(proposal));
@@ -88,7 +90,7 @@ impl PendingBatch {
             context.committee.list_peers().filter(|member| !self.is_asked(*member)).collect();
         let is_widened = !members.is_empty();
         if is_widened {
-            self.timer_ms = context.now_ms + MIN_RETRY_MS;
+            self.timer_ms = context.now_ms + MIN_RETRY_MS + context.pacing.get_repeat_delay_ms();
             self.send_proposal(context, members);
         }
         is_widened

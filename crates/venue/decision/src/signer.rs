@@ -61,7 +61,7 @@ impl Signer {
         proposal: Proposal,
         byte_count: usize,
     ) {
-        let Proposal { batch_id, is_verified, auctions, missing_notes } = proposal;
+        let Proposal { batch_id, is_verified, auctions, missing_notes, hints } = proposal;
         let (id, byte_count) = ((coordinator, batch_id), byte_count.max(MIN_REVIEW_BYTES));
         let reviews =
             || self.reviews.range((coordinator, 0)..=(coordinator, u64::MAX)).map(|(_, review)| review);
@@ -85,7 +85,7 @@ impl Signer {
             .insert(id, Review { byte_count, is_verified_by_coordinator: is_verified, held_batch: None });
         context.spawn_job(move |committee, rng| {
             let entries = create_entries(committee, auctions);
-            CompletionKind::Verified(id, verify_batch(committee, entries, &missing_notes, rng))
+            CompletionKind::Verified(id, verify_batch(committee, entries, &missing_notes, hints, rng))
         });
     }
 

@@ -5,11 +5,11 @@ use vireo_rounds::{LatencyEstimator, is_outlier};
 
 use crate::{
     committee::{Committee, MemberIndex},
+    pacing::Pacing,
     pending_batch::PendingBatch,
 };
 
 /// Bounds the time that the preferred members have before the others are asked.
-const MIN_WIDEN_TIMEOUT_MS: u64 = 80;
 const MAX_WIDEN_TIMEOUT_MS: u64 = 400;
 
 pub(crate) struct SignerSelector {
@@ -33,8 +33,9 @@ impl SignerSelector {
         self.peers.iter().copied().take(DECISION_QUORUM - usize::from(!self.is_own_signature_slow))
     }
 
-    pub fn get_widen_timeout_ms(&self) -> u64 {
-        self.latency.get_upper_bound_ms().clamp(MIN_WIDEN_TIMEOUT_MS, MAX_WIDEN_TIMEOUT_MS)
+    pub fn get_widen_timeout_ms(&self, pacing: Pacing) -> u64 {
+        self.latency.get_upper_bound_ms().clamp(pacing.get_min_widen_timeout_ms(), MAX_WIDEN_TIMEOUT_MS)
+            + pacing.get_repeat_delay_ms()
     }
 
     pub fn demote_peer(&mut self, member: MemberIndex) {

@@ -1,7 +1,7 @@
 //! The batches that a member has signed, in memory and as log entries.
 
 use std::{
-    collections::{BTreeSet, VecDeque, hash_map::Entry},
+    collections::{BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
 };
 
@@ -15,6 +15,7 @@ use crate::{
     batch::{TradeRecord, build_decision_tree},
     book::count_bytes,
     committee::{MemberIndex, Signatures},
+    encoded_trades::{EncodedTrades, TradeHeader},
 };
 
 /// Bounds what a coordinator that withholds certificates can make a member store.
@@ -24,8 +25,10 @@ const MAX_RESENDABLE_BYTES: usize = 32 << 20;
 
 pub(crate) struct SignedBatch {
     pub coordinator: MemberIndex,
-    pub trades: Arc<[TradeRecord]>,
-    /// Built at the first notice.
+    /// It is unique in the store, and grows with each batch.
+    id: u64,
+    pub trades: EncodedTrades,
+    /// Built at the first notice, and dropped with `sealed`.
     tree: OnceLock<MerkleTree>,
     /// The auction behind each trade. Empty for a certified, old or recovered batch.
     pub auctions: Vec<Arc<Auction>>,
@@ -46,12 +49,15 @@ pub(crate) struct SignedBatch {
 
 impl SignedBatch {
     pub fn get_tree(&self) -> &MerkleTree {
-        self.tree.get_or_init(|| build_decision_tree(&self.trades, self.seal))
+        self.tree.get_or_init(|| match &self.sealed {
+            Some(sealed) => sealed.build_tree(),
+            None => build_decision_tree(&Vec::from_iter(self.trades.list_trades()), self.seal),
+        })
     }
 
     /// Returns the ledger time from which no trade of the batch can be executed.
     pub fn get_expiry_ms(&self) -> u64 {
-        self.trades.iter().map(|trade| trade.expiry_ms).max().unwrap_or(0)
+        self.trades.list_headers().map(|trade| trade.expiry_ms).max().unwrap_or(0)
     }
 
     /// Returns the ledger time after which no claim of the batch can be open.
@@ -60,19 +66,27 @@ impl SignedBatch {
     }
 }
 
-/// Returns each key of `trades` with the index of its trade.
-fn list_keys(trades: &[TradeRecord]) -> impl Iterator<Item = (Digest, u16)> {
-    (trades.iter().zip(0..))
-        .flat_map(|(trade, index)| [(trade.order_digest, index), (trade.decision.trade_digest, index)])
+/// The first bytes of a key, the id of a batch, and the index of a trade with that key.
+type Position = (u64, u64, u16);
+
+fn get_key_prefix(key: &Digest) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| key.0[index]))
+}
+
+fn list_batch_positions(batch: &SignedBatch) -> impl Iterator<Item = Position> {
+    batch.trades.list_headers().zip(0..).flat_map(|(trade, index)| {
+        [trade.order_digest, trade.trade_digest].map(|key| (get_key_prefix(&key), batch.id, index))
+    })
 }
 
 pub(crate) struct Store {
     parameters: Parameters,
     batches: HashMap<Digest, SignedBatch>,
-    /// The root and index of a trade under each of its two keys: its order digest and its trade digest.
-    positions: HashMap<Digest, (Digest, u16)>,
-    /// (key, root, index) of a trade whose key was already in `positions`.
-    further_positions: BTreeSet<(Digest, Digest, u16)>,
+    /// By batch id.
+    roots: HashMap<u64, Digest>,
+    next_batch_id: u64,
+    /// Each trade under its two keys: its order digest and its trade digest.
+    positions: BTreeSet<Position>,
     /// (ledger time after which the batch leaves memory, root)
     expiries: BTreeSet<(u64, Digest)>,
     /// (local time at which the auctions are dropped, root, encoded bytes), oldest first.
@@ -86,8 +100,9 @@ impl Store {
         Self {
             parameters,
             batches: HashMap::default(),
-            positions: HashMap::default(),
-            further_positions: BTreeSet::new(),
+            roots: HashMap::default(),
+            next_batch_id: 0,
+            positions: BTreeSet::new(),
             expiries: BTreeSet::new(),
             resendable: VecDeque::new(),
             resendable_byte_count: 0,
@@ -96,7 +111,7 @@ impl Store {
     }
 
     pub fn get_trade_count(&self) -> usize {
-        (self.positions.len() + self.further_positions.len()) / 2
+        self.batches.values().map(|batch| batch.trades.len()).sum()
     }
 
     pub fn get(&self, root: &Digest) -> Option<&SignedBatch> {
@@ -113,8 +128,7 @@ impl Store {
 
     /// Returns the auction behind a recent decision that this member has signed for the order.
     pub fn find_auction(&self, order_digest: Digest) -> Option<&Arc<Auction>> {
-        self.list_positions(order_digest)
-            .find_map(|(root, index)| self.batches[&root].auctions.get(usize::from(index)))
+        self.list_positions(order_digest).find_map(|(root, index, _)| self.batches[&root].auctions.get(index))
     }
 
     pub fn has_capacity(&self, coordinator: MemberIndex) -> bool {
@@ -123,26 +137,31 @@ impl Store {
 
     /// Returns the roots of the batches that hold a trade with the order digest or trade digest `key`.
     pub fn list_roots(&self, key: Digest) -> impl Iterator<Item = Digest> {
-        self.list_positions(key).map(|(root, _)| root)
+        self.list_positions(key).map(|(root, ..)| root)
     }
 
     /// Returns the roots of the batches that hold `trade_digest`. An order digest matches nothing, since every dealer
     /// that was asked knows it, and must not learn whether the order has a trade.
     pub fn list_trade_roots(&self, trade_digest: Digest) -> impl Iterator<Item = Digest> {
-        self.list_positions(trade_digest).filter_map(move |(root, index)| {
-            let trade = &self.batches[&root].trades[usize::from(index)];
-            (trade.decision.trade_digest == trade_digest).then_some(root)
-        })
+        self.list_positions(trade_digest)
+            .filter_map(move |(root, _, trade)| (trade.trade_digest == trade_digest).then_some(root))
     }
 
-    pub fn list_trades(&self, order_digest: Digest) -> impl Iterator<Item = &TradeRecord> {
-        self.list_positions(order_digest).map(|(root, index)| &self.batches[&root].trades[usize::from(index)])
+    pub fn list_trades(&self, order_digest: Digest) -> impl Iterator<Item = TradeRecord> {
+        self.list_positions(order_digest)
+            .map(|(root, index, _)| self.batches[&root].trades.decode_trade(index))
     }
 
-    fn list_positions(&self, key: Digest) -> impl Iterator<Item = (Digest, u16)> {
-        let further =
-            self.further_positions.range((key, Digest([0; 32]), 0)..=(key, Digest([u8::MAX; 32]), u16::MAX));
-        self.positions.get(&key).copied().into_iter().chain(further.map(|&(_, root, index)| (root, index)))
+    /// Returns the root, the index and the header of each trade with `key`, oldest first.
+    fn list_positions(&self, key: Digest) -> impl Iterator<Item = (Digest, usize, TradeHeader)> {
+        let prefix = get_key_prefix(&key);
+        self.positions.range((prefix, 0, 0)..=(prefix, u64::MAX, u16::MAX)).filter_map(
+            move |&(_, batch_id, index)| {
+                let (root, index) = (self.roots[&batch_id], usize::from(index));
+                let trade = self.batches[&root].trades.decode_header(index);
+                [trade.order_digest, trade.trade_digest].contains(&key).then_some((root, index, trade))
+            },
+        )
     }
 
     /// Returns the certified batches that hold a trade with the order digest or trade digest `key`, each with its certificate.
@@ -162,19 +181,14 @@ impl Store {
         &mut self,
         root: Digest,
         coordinator: MemberIndex,
-        trades: Arc<[TradeRecord]>,
+        trades: &[TradeRecord],
         seal: Option<Digest>,
     ) -> &mut SignedBatch {
-        for (key, index) in list_keys(&trades) {
-            match self.positions.entry(key) {
-                Entry::Vacant(entry) => _ = entry.insert((root, index)),
-                Entry::Occupied(_) => _ = self.further_positions.insert((key, root, index)),
-            }
-        }
         self.uncertified_counts[usize::from(coordinator)] += trades.len();
         let batch = SignedBatch {
             coordinator,
-            trades,
+            id: self.next_batch_id,
+            trades: EncodedTrades::new(trades),
             tree: OnceLock::new(),
             auctions: Vec::new(),
             sealed: None,
@@ -185,6 +199,9 @@ impl Store {
             sync_waiters: None,
             signatures: Signatures::new(),
         };
+        self.next_batch_id += 1;
+        self.roots.insert(batch.id, root);
+        self.positions.extend(list_batch_positions(&batch));
         self.expiries.insert((batch.get_retention_ms(&self.parameters), root));
         self.batches.entry(root).or_insert(batch)
     }
@@ -238,7 +255,7 @@ impl Store {
             self.resendable.pop_front();
             self.resendable_byte_count -= byte_count;
             if let Some(batch) = self.batches.get_mut(&root) {
-                (batch.auctions, batch.sealed) = (Vec::new(), None);
+                (batch.auctions, batch.sealed, batch.tree) = Default::default();
             }
         }
     }
@@ -254,11 +271,8 @@ impl Store {
             if batch.certificate.is_none() {
                 self.uncertified_counts[usize::from(batch.coordinator)] -= batch.trades.len();
             }
-            for (key, index) in list_keys(&batch.trades) {
-                if !self.further_positions.remove(&(key, root, index)) {
-                    self.positions.remove(&key);
-                }
-            }
+            self.roots.remove(&batch.id);
+            list_batch_positions(&batch).for_each(|position| _ = self.positions.remove(&position));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! An estimate that is too high costs one refusal, after which the trade goes proven. One that is too low costs
 //! the evidence of a few trades.
 
-use vireo_protocol::{BondBalance, Configuration, VenueStatus, limits::MAX_QUOTES_PER_ORDER};
+use vireo_protocol::{BondBalance, Configuration, VenueStatus};
 
 /// A number of claims with their total evidence weight.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl Capacity {
 
     /// Returns whether bond or weight is nearly used up. Both come back without any event on the venue's streams.
     pub fn is_low(&self, configuration: &Configuration) -> bool {
-        const LOW_CLAIM_COUNT: u64 = MAX_QUOTES_PER_ORDER as u64;
+        const LOW_CLAIM_COUNT: u64 = 64;
         let headroom = self.compute_headroom(configuration, u64::MAX, ClaimLoad::default());
         headroom.count < LOW_CLAIM_COUNT || headroom.weight < 4 * LOW_CLAIM_COUNT
     }

@@ -12,8 +12,9 @@ const MAX_UNCONFIRMED_TIMEOUT_MS: u64 = 3_000;
 /// Below the 6 s for which an order outlasts its quote timeout. A leader whose batches expire first never times out.
 const MAX_TIMEOUT_MS: u64 = 5_000;
 const MAX_LATENCY_MS: u64 = 10_000;
-/// A leader whose batches execute within this time is never replaced for its latency.
+/// A leader whose batches execute within this time and these round trips is never replaced for its latency.
 const ACCEPTABLE_LATENCY_MS: u64 = 400;
+const ACCEPTABLE_ROUND_TRIP_COUNT: u64 = 6;
 /// How long all of a leader's batches must be late. A single slow block changes no term.
 const MIN_LATE_DURATION_MS: u64 = 1_000;
 /// How long a member is passed over after a timeout.
@@ -42,7 +43,7 @@ impl LeaderHistory {
         (self.leader, self.latencies_ms[leader], self.late_interval_ms) = (leader, 0, None);
     }
 
-    pub fn record_execution(&mut self, now_ms: u64, prover: usize, latency_ms: u64) {
+    pub fn record_execution(&mut self, now_ms: u64, prover: usize, latency_ms: u64, round_trip_ms: u64) {
         let (average_ms, latency_ms) = (&mut self.latencies_ms[prover], latency_ms.clamp(1, MAX_LATENCY_MS));
         if prover != self.leader {
             *average_ms = latency_ms.max(*average_ms);
@@ -52,7 +53,8 @@ impl LeaderHistory {
         // The other members' latencies decay, so that the limits fall after an overload.
         let floor_ms = *average_ms;
         self.latencies_ms.iter_mut().for_each(|other_ms| *other_ms -= other_ms.saturating_sub(floor_ms) / 32);
-        let is_late = latency_ms > add_margin(self.list_other_latencies_ms()[1]).max(ACCEPTABLE_LATENCY_MS);
+        let acceptable_ms = ACCEPTABLE_LATENCY_MS + ACCEPTABLE_ROUND_TRIP_COUNT * round_trip_ms;
+        let is_late = latency_ms > add_margin(self.list_other_latencies_ms()[1]).max(acceptable_ms);
         let first_ms = self.late_interval_ms.map_or(now_ms, |(first_ms, _)| first_ms);
         self.late_interval_ms = is_late.then_some((first_ms, now_ms));
     }
@@ -101,7 +103,7 @@ mod tests {
     /// Runs a term of 200 batches, and returns whether its leader is then late, with its timeout.
     fn run_term(history: &mut LeaderHistory, leader: usize, latency_ms: u64) -> (bool, u64) {
         history.start_term(leader);
-        (0..200).for_each(|index| history.record_execution(index * 50, leader, latency_ms));
+        (0..200).for_each(|index| history.record_execution(index * 50, leader, latency_ms, 0));
         (history.is_leader_late(), history.get_timeout_ms())
     }
 
@@ -114,10 +116,20 @@ mod tests {
     }
 
     #[test]
+    fn keep_a_leader_that_only_distance_delays() {
+        let results = [0, 30].map(|round_trip_ms| {
+            let mut history = LeaderHistory::default();
+            (0..200).for_each(|index| history.record_execution(index * 50, 0, 500, round_trip_ms));
+            history.is_leader_late()
+        });
+        assert_eq!(results, [true, false]);
+    }
+
+    #[test]
     fn bound_the_timeout_after_late_executions_by_one_and_by_two_replaced_leaders() {
         let mut history = LeaderHistory::new(2);
         let timeouts_ms = [0, 1].map(|prover| {
-            history.record_execution(0, prover, 6_900);
+            history.record_execution(0, prover, 6_900, 0);
             history.get_timeout_ms()
         });
         assert_eq!(timeouts_ms, [3_000, 5_000]);

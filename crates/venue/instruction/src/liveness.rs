@@ -19,6 +19,8 @@ struct Peer {
     round_trip_ms: Option<u64>,
     /// When the first probe since the peer's last answer was sent.
     unanswered_since_ms: Option<u64>,
+    /// When the probe of the peer's last answer was sent.
+    answered_probe_ms: u64,
     is_absent: bool,
 }
 
@@ -74,9 +76,16 @@ impl Liveness {
         self.probe_interval_ms.is_some_and(|(first_ms, _)| now_ms >= first_ms + duration_ms)
     }
 
+    /// Returns whether every peer has answered a probe that was sent at `start_ms` or later.
+    pub fn have_all_answered(&self, start_ms: u64) -> bool {
+        (self.peers.iter().enumerate())
+            .all(|(index, peer)| index == self.member_index || peer.answered_probe_ms >= start_ms)
+    }
+
     /// Returns whether the peer owed an answer.
     pub fn record_answer(&mut self, now_ms: u64, peer_index: usize, probe_sent_ms: u64) -> bool {
-        let answered = Peer { round_trip_ms: Some(now_ms.saturating_sub(probe_sent_ms)), ..Peer::default() };
+        let round_trip_ms = Some(now_ms.saturating_sub(probe_sent_ms));
+        let answered = Peer { round_trip_ms, answered_probe_ms: probe_sent_ms, ..Peer::default() };
         std::mem::replace(&mut self.peers[peer_index], answered).unanswered_since_ms.is_some()
     }
 

@@ -113,6 +113,6 @@ impl Selection {
         }
         let draft = BatchDraft::new(configuration, venue, drafts);
         let proof = draft.create_proof(configuration, rng)?;
-        Ok(draft.into_batch(proof, Signature([0; 64])))
+        Ok(draft.into_hinted_batch(configuration, proof, Signature([0; 64])))
     }
 }

@@ -9,7 +9,7 @@ use subtle::ConditionallySelectable;
 use super::{Integer, MAX_ROW_LENGTH};
 use crate::field::write_limbs;
 use crate::generators::{BLINDING_GENERATOR, VALUE_GENERATOR, derive_row_generator};
-use crate::{Opening, Point};
+use crate::{Commitment, Opening, Point, compress_all};
 
 fn get_row_generator(index: usize) -> RistrettoPoint {
     static GENERATORS: [OnceLock<Box<RistrettoPoint>>; MAX_ROW_LENGTH] = [const { OnceLock::new() }; _];
@@ -53,6 +53,10 @@ pub fn commit_openings(openings: &[Opening]) -> Vec<Point> {
     let commit =
         |opening: &Opening| add_blinding(*VALUE_GENERATOR * opening.get_value_scalar(), &opening.blinding.0);
     openings.iter().map(commit).collect()
+}
+
+pub fn encode_openings(openings: &[Opening]) -> Vec<Commitment> {
+    compress_all(&commit_openings(openings))
 }
 
 pub fn commit_bit_rows(

@@ -7,7 +7,7 @@ use rand::{CryptoRng, RngExt};
 
 pub(crate) use self::kernel::multiply_base_point;
 use crate::backend::get_kernel;
-use crate::{Opening, Point};
+use crate::{Commitment, Opening, Point};
 
 /// The little-endian words of an integer below the group order.
 pub(crate) type Integer = vireo_kernel::curve::Integer;
@@ -62,6 +62,11 @@ pub(crate) fn commit_openings(openings: &[Opening]) -> Vec<Point> {
     dispatch!(commit_openings(openings))
 }
 
+/// Encodes the result of [`commit_openings`].
+pub(crate) fn encode_openings(openings: &[Opening]) -> Vec<Commitment> {
+    dispatch!(encode_openings(openings))
+}
+
 /// Computes `<row, g> + blinding·H` for each of `blindings`, in constant time.
 ///
 /// A row takes `factor_count + ⌈bit_count/64⌉` of `words`. Its first `factor_count` elements, which are 0 or 4, are
@@ -84,7 +89,7 @@ mod tests {
 
     use super::*;
     use crate::field::FieldElement;
-    use crate::{Backend, Blinding, Commitment, compress_all};
+    use crate::{Backend, Blinding, compress_all};
 
     fn generate_integers(count: usize, rng: &mut ChaCha20Rng) -> Vec<Integer> {
         (0..count).map(|_| FieldElement::generate(rng).to_integer()).collect()
@@ -119,6 +124,8 @@ mod tests {
             let openings =
                 values.map(|value| Opening { value: value >> shift, blinding: Blinding::generate(rng) });
             points.extend(openings.chunks(1 + shift % 3).flat_map(commit_openings));
+            let encodings = openings.chunks(1 + shift % 3).flat_map(encode_openings);
+            assert!(encodings.eq(compress_all(&points[points.len() - openings.len()..])));
         }
         points.push(combine_public(&generate_integers(points.len(), rng), &points));
         compress_all(&points)

@@ -17,7 +17,7 @@ use rand::{CryptoRng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 pub use self::relation::{MAX_RELATION_PRODUCTS, MAX_RELATION_VALUES, PRICE_SCALE, Product, Relation};
-use crate::{Digest, Opening, Point, Secret};
+use crate::{DecodingHint, Digest, Opening, Point, Secret, compute_commitment_hints};
 
 /// The proof system of a network.
 #[derive(
@@ -39,9 +39,9 @@ use crate::{Digest, Opening, Point, Secret};
 pub enum ProofScheme {
     /// Tari's Bulletproofs+ range proofs, with a sigma protocol for each product.
     BulletproofsPlus,
-    /// The digit lookup argument of `docs/proofs.md`. It needs a small fraction of the CPU, and is unaudited.
+    /// The digit lookup argument of `docs/reference/proofs.md`. It needs a small fraction of the CPU, and is unaudited.
     Lookup,
-    /// The bit argument of `docs/proofs.md`, which is unaudited. For large batches it needs a fraction of `Lookup`'s
+    /// The bit argument of `docs/reference/proofs.md`, which is unaudited. For large batches it needs a fraction of `Lookup`'s
     /// bytes and proving time.
     #[default]
     Bits,
@@ -147,6 +147,20 @@ pub fn prove(
     result
 }
 
+/// Computes the hints of `proof`, for [`ProofBatch::add_with_hints`]. Only [`ProofScheme::Bits`] uses any.
+pub fn compute_proof_hints<T>(
+    scheme: ProofScheme,
+    relation: &Relation<T>,
+    proof: &Proof,
+) -> Vec<DecodingHint> {
+    match scheme {
+        ProofScheme::Bits => {
+            compute_commitment_hints(&bits::list_points(relation, proof).unwrap_or_default())
+        }
+        ProofScheme::BulletproofsPlus | ProofScheme::Lookup => Vec::new(),
+    }
+}
+
 /// Verifies many proofs at once, on the calling thread.
 pub struct ProofBatch(Verifier);
 
@@ -176,11 +190,22 @@ impl ProofBatch {
         relation: &Relation<Point>,
         proof: &Proof,
     ) -> Result<(), ProofError> {
+        self.add_with_hints(context, relation, proof, &[])
+    }
+
+    /// Does what [`Self::add`] does. `hints` affect only the time taken.
+    pub fn add_with_hints(
+        &mut self,
+        context: &Digest,
+        relation: &Relation<Point>,
+        proof: &Proof,
+        hints: &[DecodingHint],
+    ) -> Result<(), ProofError> {
         relation.check_shape()?;
         match &mut self.0 {
             Verifier::BulletproofsPlus(verifier) => verifier.add(context, relation, proof),
             Verifier::Lookup(verifier) => verifier.add(context, relation, proof),
-            Verifier::Bits(verifier) => verifier.add(context, relation, proof),
+            Verifier::Bits(verifier) => verifier.add(context, relation, proof, hints),
         }
     }
 

@@ -1,77 +1,10 @@
-//! The encodings of ristretto255 (RFC 9496, section 4.3, whose names the variables have) and of Ed25519.
+//! Encodes ristretto255 (RFC 9496, section 4.3.2, whose names the variables have) and Ed25519 points.
 
 use super::Encoding;
-use super::element::{CURVE_D, Element, IMAGINARY_UNIT, ONE, ROTATION_FACTOR};
+use super::element::{Element, IMAGINARY_UNIT, ROTATION_FACTOR};
 use super::point::{Point, PointVector, convert_to_affine};
-use super::power::InverseRoot;
-use super::simd::{PerLane, Simd};
-
-/// Converts `inputs` by a formula with one inverse square root. For each vector, `prepare` returns the radicand and
-/// the intermediate values, and `finish` returns the outputs, or `None` if an input is invalid.
-fn convert_with_roots<S: Simd, Input, State, Output: Copy>(
-    inputs: &[Input],
-    prepare: impl Fn(&[Input]) -> (Element<S>, State),
-    finish: impl Fn(&[Input], &State, &InverseRoot<S>) -> Option<PerLane<Output>>,
-) -> Option<Vec<Output>> {
-    let mut outputs = Vec::with_capacity(inputs.len());
-    for pair in inputs.chunks(2 * S::LANE_COUNT) {
-        let (first_inputs, second_inputs) = pair.split_at(pair.len().min(S::LANE_COUNT));
-        let (first, second) =
-            (prepare(first_inputs), (!second_inputs.is_empty()).then(|| prepare(second_inputs)));
-        let roots = InverseRoot::compute_pair(&(first.0, second.as_ref().map(|second| second.0)));
-        outputs.extend_from_slice(&finish(first_inputs, &first.1, &roots.0)?[..first_inputs.len()]);
-        if let (Some((_, state)), Some(root)) = (&second, &roots.1) {
-            outputs.extend_from_slice(&finish(second_inputs, state, root)?[..second_inputs.len()]);
-        }
-    }
-    Some(outputs)
-}
-
-/// Returns the number of lanes of `mask` that are set, among its first `lane_count`.
-#[inline(always)]
-fn count_lanes<S: Simd>(simd: S, mask: S::Vector, lane_count: usize) -> usize {
-    simd.split_lanes(mask)[..lane_count].iter().filter(|&&lane| lane != 0).count()
-}
-
-/// Returns whether `encoding` is an even integer below `p`.
-fn is_canonical_nonnegative(encoding: &Encoding) -> bool {
-    let [low, high] = [0, 1].map(|index| u128::from_le_bytes(encoding.as_chunks().0[index]));
-    low % 2 == 0 && (high, low) < (u128::MAX >> 1, u128::MAX - 18)
-}
-
-pub(super) fn decode_ristretto<S: Simd>(simd: S, encodings: &[Encoding]) -> Option<Vec<Point>> {
-    if !encodings.iter().all(is_canonical_nonnegative) {
-        return None;
-    }
-    convert_with_roots(
-        encodings,
-        |encodings| {
-            vectorize!(simd, {
-                let (s, one) = (Element::decode(simd, encodings), Element::splat(simd, &ONE));
-                let s_squared = s.square();
-                let (u1, u2) = (one - s_squared, one + s_squared);
-                let u2_squared = u2.square();
-                let v = -Element::splat(simd, &CURVE_D) * u1.square() - u2_squared;
-                (v * u2_squared, [s + s, u1, u2, v])
-            })
-        },
-        |encodings, state, root| {
-            vectorize!(simd, {
-                let ([doubled_s, u1, u2, v], count) = (*state, encodings.len());
-                let den_x = root.value * u2;
-                let (x, y) = ((doubled_s * den_x).to_absolute(), u1 * (root.value * v) * den_x);
-                let t = x * y;
-                if count_lanes(simd, root.square_mask, count) < count
-                    || count_lanes(simd, t.find_negatives(), count) > 0
-                    || count_lanes(simd, y.find_zeros(), count) > 0
-                {
-                    return None;
-                }
-                Some(PointVector([x, y, Element::splat(simd, &ONE), t]).store())
-            })
-        },
-    )
-}
+use super::power::{convert_with_roots, visit_inverses};
+use super::simd::Simd;
 
 pub(super) fn encode_ristretto<S: Simd>(simd: S, points: &[Point]) -> Vec<Encoding> {
     let encodings = convert_with_roots(
@@ -99,34 +32,49 @@ pub(super) fn encode_ristretto<S: Simd>(simd: S, points: &[Point]) -> Vec<Encodi
     encodings.expect("every point has an encoding")
 }
 
-pub(super) fn decode_edwards<S: Simd>(simd: S, encodings: &[Encoding]) -> Option<Vec<Point>> {
-    convert_with_roots(
-        encodings,
-        |encodings| {
-            vectorize!(simd, {
-                // `x² = u/v`, where `v` is never zero, so `x = u/√(u·v)`.
-                let (y, one) = (Element::decode(simd, encodings), Element::splat(simd, &ONE));
-                let y_squared = y.square();
-                let (u, v) = ((y_squared - one).carry(), y_squared * Element::splat(simd, &CURVE_D) + one);
-                (u * v, [y, u])
-            })
-        },
-        |encodings, state, root| {
-            vectorize!(simd, {
-                let ([y, u], count) = (*state, encodings.len());
-                if count_lanes(simd, simd.add(root.square_mask, u.find_zeros()), count) < count {
-                    return None;
-                }
-                let mut signs = PerLane::default();
-                for lane in 0..count {
-                    signs[lane] = u64::from(encodings[lane][31] >> 7);
-                }
-                let negative_mask = simd.create_mask(simd.read_vector(&signs));
-                let x = (u * root.value).to_absolute().negate_masked(negative_mask).carry();
-                Some(PointVector([x, y, Element::splat(simd, &ONE), x * y]).store())
-            })
-        },
-    )
+/// The double of a point is `(e/f, g/h)`, with `e = 2·X·Y`, `f = Y² − X²`, `g = Y² + X²` and `h = 2·Z² − f`. For it, the
+/// square root of [`encode_ristretto`] is a known constant times a rational function of those.
+pub(super) fn encode_doubled_ristretto<S: Simd>(simd: S, points: &[Point]) -> Vec<Encoding> {
+    let double_vector = |points| {
+        vectorize!(simd, {
+            let [x, y, z, _] = PointVector::load(simd, points).0;
+            let (xx, yy) = (x.square(), y.square());
+            let (e, f, g) = ((x + x) * y, (yy - xx).carry(), (yy + xx).carry());
+            let h = ((z + z) * z - f).carry();
+            [e, f, g, h, e * g, f * h]
+        })
+    };
+    let vectors: Vec<_> = points.chunks(S::LANE_COUNT).map(double_vector).collect();
+    let mut encodings = vec![Encoding::default(); points.len()];
+    // `e·g` is zero exactly for the identity element, whose encoding is zero.
+    let get_denominator = |index: usize| {
+        vectorize!(simd, {
+            let [.., eg, fh] = vectors[index];
+            eg.replace_masked(eg.find_zeros(), fh) * fh
+        })
+    };
+    visit_inverses(simd, vectors.len(), get_denominator, |index, inverse| {
+        vectorize!(simd, {
+            let ([e, f, g, h, eg, fh], unit) = (vectors[index], Element::splat(simd, &IMAGINARY_UNIT));
+            let inverse = inverse.replace_masked(eg.find_zeros(), eg);
+            let (z_inv, t_inv) = (eg * inverse, fh * inverse);
+            let rotate = (eg * z_inv).find_negatives();
+            let factor = Element::splat(simd, &ROTATION_FACTOR).replace_masked(rotate, unit);
+            let (e, g, h) = (
+                e.replace_masked(rotate, g),
+                g.replace_masked(rotate, e),
+                h.replace_masked(rotate, f * unit),
+            );
+            let g = g
+                .replace_masked(rotate, (-g).carry())
+                .negate_masked((h * e * z_inv).find_negatives())
+                .carry();
+            let lanes = ((h - g) * factor * g * t_inv).to_absolute().encode();
+            let (start, end) = (index * S::LANE_COUNT, points.len().min((index + 1) * S::LANE_COUNT));
+            encodings[start..end].copy_from_slice(&lanes[..end - start]);
+        });
+    });
+    encodings
 }
 
 pub(super) fn encode_edwards<S: Simd>(simd: S, points: &[Point]) -> Vec<Encoding> {

@@ -5,13 +5,10 @@
 use std::ops::{Add, Sub};
 
 use super::element::{CURVE_D, Element, HALF, ONE, Words, ZERO};
-use super::power::invert_element;
+use super::power::visit_inverses;
 use super::simd::{MAX_LANE_COUNT, PerLane, Portable, Simd};
 
 const POINT_WORD_COUNT: usize = 20;
-
-/// The number of vectors that share one inversion, which bounds the stack space of their prefix products.
-pub(super) const VECTORS_PER_INVERSION: usize = 32;
 
 /// A point of edwards25519, as the words of `X`, `Y`, `Z` and `T`. Every backend uses this form in memory.
 #[derive(Clone, Copy, Debug)]
@@ -303,26 +300,17 @@ pub(super) fn convert_to_affine<S: Simd, T>(
     outputs: &mut [T],
     convert: impl Fn(&[Element<S>; 2], &mut [T]),
 ) {
-    let pass_length = VECTORS_PER_INVERSION * S::LANE_COUNT;
-    for (points, outputs) in points.chunks(pass_length).zip(outputs.chunks_mut(pass_length)) {
-        vectorize!(simd, {
-            let vector_count = points.len().div_ceil(S::LANE_COUNT);
-            let mut product = Element::splat(simd, &ONE);
-            let mut prefix_products = [product; VECTORS_PER_INVERSION];
-            for index in 0..vector_count {
-                prefix_products[index] = product;
-                product = product * PointVector::load(simd, &points[index * S::LANE_COUNT..]).0[2];
-            }
-            let mut product_inverse = invert_element(product);
-            for index in (0..vector_count).rev() {
-                let (start, end) = (index * S::LANE_COUNT, points.len().min((index + 1) * S::LANE_COUNT));
-                let [x, y, z, _] = PointVector::load(simd, &points[start..]).0;
-                let z_inverse = product_inverse * prefix_products[index];
-                product_inverse = product_inverse * z;
-                convert(&[x * z_inverse, y * z_inverse], &mut outputs[start..end]);
-            }
-        });
-    }
+    let load_vector = |index: usize| PointVector::load(simd, &points[index * S::LANE_COUNT..]).0;
+    visit_inverses(
+        simd,
+        points.len().div_ceil(S::LANE_COUNT),
+        |index| load_vector(index)[2],
+        |index, z_inverse| {
+            let (start, end) = (index * S::LANE_COUNT, points.len().min((index + 1) * S::LANE_COUNT));
+            let [x, y, ..] = &load_vector(index);
+            convert(&vectorize!(simd, [*x * *z_inverse, *y * *z_inverse]), &mut outputs[start..end]);
+        },
+    );
 }
 
 /// Replaces `addends` by those of `points`.

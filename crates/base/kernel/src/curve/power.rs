@@ -1,7 +1,10 @@
 //! Inverses and inverse square roots, by exponentiation in constant time.
 
 use super::element::{Element, IMAGINARY_UNIT, ONE};
-use super::simd::Simd;
+use super::simd::{PerLane, Simd};
+
+/// The number of vectors that share one inversion, which bounds the memory of their prefix products.
+const VECTORS_PER_INVERSION: usize = 128;
 
 /// One or two vectors. Squaring one vector repeatedly is bound by latency, so a second one costs little.
 type Bases<S> = (Element<S>, Option<Element<S>>);
@@ -40,20 +43,46 @@ fn raise_to_root_exponent<S: Simd>(bases: &Bases<S>) -> Bases<S> {
 }
 
 /// Computes `element^(p − 2)`, where `p − 2 = 8·(2^252 − 3) + 3`.
-pub(super) fn invert_element<S: Simd>(element: Element<S>) -> Element<S> {
+fn invert_element<S: Simd>(element: Element<S>) -> Element<S> {
     let base = &(element, None);
     extend_exponent(&raise_to_root_exponent(base), 3, &extend_exponent(base, 1, base)).0
 }
 
+/// Calls `visit` with each index below `vector_count` and the inverse of `get_vector(index)`, in which no lane may be zero.
+pub(super) fn visit_inverses<S: Simd>(
+    simd: S,
+    vector_count: usize,
+    get_vector: impl Fn(usize) -> Element<S>,
+    mut visit: impl FnMut(usize, &Element<S>),
+) {
+    vectorize!(simd, {
+        // Each vector, with the product of those before it.
+        let mut factors = Vec::with_capacity(vector_count.min(VECTORS_PER_INVERSION));
+        for start in (0..vector_count).step_by(VECTORS_PER_INVERSION) {
+            let mut product = Element::splat(simd, &ONE);
+            for index in start..vector_count.min(start + VECTORS_PER_INVERSION) {
+                let vector = get_vector(index);
+                factors.push((vector, product));
+                product = product * vector;
+            }
+            let mut product_inverse = invert_element(product);
+            while let Some((vector, prefix_product)) = factors.pop() {
+                visit(start + factors.len(), &(product_inverse * prefix_product));
+                product_inverse = product_inverse * vector;
+            }
+        }
+    });
+}
+
 pub(super) struct InverseRoot<S: Simd> {
-    /// `±1/√radicand` in the lanes of `square_mask`, and zero where the radicand is zero.
+    /// `±1/√radicand` in the lanes of `square_mask`, and arbitrary in the others.
     pub value: Element<S>,
     /// The lanes whose radicand is a nonzero square.
     pub square_mask: S::Vector,
 }
 
 impl<S: Simd> InverseRoot<S> {
-    pub fn compute_pair(radicands: &Bases<S>) -> (Self, Option<Self>) {
+    fn compute_pair(radicands: &Bases<S>) -> (Self, Option<Self>) {
         let (first, second) = raise_to_root_exponent(radicands);
         let second = radicands.1.as_ref().zip(second.as_ref());
         (
@@ -76,4 +105,25 @@ impl<S: Simd> InverseRoot<S> {
             }
         })
     }
+}
+
+/// Converts `inputs` by a formula with one inverse square root. For each vector, `prepare` returns the radicand and
+/// the intermediate values, and `finish` returns the outputs, or `None` if an input is invalid.
+pub(super) fn convert_with_roots<S: Simd, Input, State, Output: Copy>(
+    inputs: &[Input],
+    prepare: impl Fn(&[Input]) -> (Element<S>, State),
+    finish: impl Fn(&[Input], &State, &InverseRoot<S>) -> Option<PerLane<Output>>,
+) -> Option<Vec<Output>> {
+    let mut outputs = Vec::with_capacity(inputs.len());
+    for pair in inputs.chunks(2 * S::LANE_COUNT) {
+        let (first_inputs, second_inputs) = pair.split_at(pair.len().min(S::LANE_COUNT));
+        let (first, second) =
+            (prepare(first_inputs), (!second_inputs.is_empty()).then(|| prepare(second_inputs)));
+        let roots = InverseRoot::compute_pair(&(first.0, second.as_ref().map(|second| second.0)));
+        outputs.extend_from_slice(&finish(first_inputs, &first.1, &roots.0)?[..first_inputs.len()]);
+        if let (Some((_, state)), Some(root)) = (&second, &roots.1) {
+            outputs.extend_from_slice(&finish(second_inputs, state, root)?[..second_inputs.len()]);
+        }
+    }
+    Some(outputs)
 }

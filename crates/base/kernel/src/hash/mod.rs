@@ -6,14 +6,13 @@ mod compression;
 mod transposition;
 
 use std::cell::Cell;
-use std::ops::Range;
 
 pub use pulp::Arch;
 use zeroize::Zeroize;
 
-use self::compression::{Compressor, ExpansionSum, IV, Input, LANE_COUNT};
+use self::compression::{BLOCK_BYTES, Compressor, ExpansionSum, IV, LANE_COUNT, Node, read_words};
 
-const BLOCK_BYTES: usize = 64;
+const CHAINING_VALUE_BYTES: usize = 32;
 const CHUNK_BYTES: usize = 1024;
 const CHUNK_START: u32 = 1;
 const CHUNK_END: u32 = 2;
@@ -37,12 +36,12 @@ pub struct HashBatch {
     arch: Arch,
     /// The messages, each padded with zeros to at least one whole block.
     bytes: Vec<u8>,
-    /// For each chunk, the range of `bytes` that its node has yet to take.
-    unread_ranges: Vec<Range<usize>>,
-    /// For each chunk, its next compression. A parent replaces the first node of its subtree.
-    nodes: Vec<Input>,
-    /// For each message, its range of `nodes`.
-    messages: Vec<Range<usize>>,
+    /// The root of each message, or a placeholder until [`Self::reduce_trees`] has run.
+    roots: Vec<Node>,
+    /// The index of each message of several chunks, with the number of its nodes in `tree_nodes`.
+    trees: Vec<(usize, usize)>,
+    /// The highest level so far of each of `trees`.
+    tree_nodes: Vec<Node>,
     compressor: Compressor,
     is_secret: bool,
 }
@@ -53,161 +52,145 @@ impl HashBatch {
         Self {
             arch,
             bytes: RETAINED_BYTES.take(),
-            unread_ranges: Vec::with_capacity(message_count),
-            nodes: Vec::with_capacity(message_count),
-            messages: Vec::with_capacity(message_count),
+            roots: Vec::with_capacity(message_count),
+            trees: Vec::new(),
+            tree_nodes: Vec::new(),
             compressor: Compressor::default(),
             is_secret: false,
         }
     }
 
-    /// Queues `message` for the plain hash.
-    pub fn push(&mut self, message: &[u8]) {
-        self.push_chunks(IV, 0, message);
+    /// Queues the public message that `append_message` appends to its argument. It is hashed under `key` if there is one.
+    #[inline]
+    pub fn push_public(&mut self, key: Option<&[u8; 32]>, append_message: impl FnOnce(&mut Vec<u8>)) {
+        assert!(!self.is_secret, "a growing buffer would leave copies of the batch's secret messages");
+        let start = self.bytes.len();
+        append_message(&mut self.bytes);
+        self.finish_message(key, start);
     }
 
-    /// Queues `message` for the keyed hash, under a public `key`.
-    pub fn push_keyed(&mut self, key: &[u8; 32], message: &[u8]) {
-        self.push_chunks(read_words(key), KEYED_HASH, message);
-    }
-
-    /// Queues `message` for the keyed hash, where `key` or `message` is secret.
+    /// Queues `message` for the keyed hash, where `key` or `message` is secret. No public message may follow.
     pub fn push_secret(&mut self, key: &[u8; 32], message: &[u8]) {
         self.is_secret = true;
-        self.push_keyed(key, message);
+        reserve_erasing(&mut self.bytes, message.len() + BLOCK_BYTES);
+        reserve_erasing(&mut self.roots, 1);
+        reserve_erasing(&mut self.tree_nodes, message.len().saturating_sub(1) / CHUNK_BYTES * 2);
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(message);
+        self.finish_message(Some(key), start);
     }
 
     /// Returns the first `N` bytes of each message's output, in order. `N` is a multiple of 4, and at most 64.
     pub fn finalize<const N: usize>(mut self) -> Vec<[u8; N]> {
-        const { assert!(N <= BLOCK_BYTES && N.is_multiple_of(4)) };
-        let mut outputs = vec![[0; N]; self.messages.len()];
-        self.write_outputs(outputs.as_flattened_mut(), N);
+        self.reduce_trees();
+        let mut outputs = vec![[0; N]; self.roots.len()];
+        self.compressor.hash_nodes(self.arch, &self.bytes, &self.roots, &mut outputs);
         outputs
     }
 
-    fn write_outputs(&mut self, outputs: &mut [u8], byte_count: usize) {
-        self.reduce_to_roots();
-        for (messages, outputs) in
-            self.messages.chunks(LANE_COUNT).zip(outputs.chunks_mut(LANE_COUNT * byte_count))
-        {
-            let mut indexes = [0; LANE_COUNT];
-            indexes.iter_mut().zip(messages).for_each(|(index, message)| *index = message.start);
-            self.compressor.compress_nodes(
-                self.arch,
-                &self.nodes,
-                &indexes[..messages.len()],
-                byte_count / 4,
-            );
-            for (output, row) in outputs.chunks_mut(byte_count).zip(&self.compressor.rows) {
-                for (bytes, word) in output.as_chunks_mut().0.iter_mut().zip(row.as_flattened()) {
-                    *bytes = word.to_le_bytes();
-                }
-            }
-        }
-    }
-
     /// Reads each message's extended output as little-endian 16-bit words, and returns their wrapping sums by index.
+    /// The messages must be public.
     pub fn sum_expansions(mut self) -> [u16; EXPANSION_WORD_COUNT] {
-        self.reduce_to_roots();
-        let roots: Vec<_> = self.messages.iter().map(|message| self.nodes[message.start]).collect();
+        self.reduce_trees();
+        let prefixes = Vec::from_iter(self.roots.iter().filter_map(Node::find_prefix));
+        let mut prefix_outputs = vec![[0; CHAINING_VALUE_BYTES]; prefixes.len()];
+        self.compressor.hash_nodes(self.arch, &self.bytes, &prefixes, &mut prefix_outputs);
+        let mut chaining_values = prefix_outputs.iter().map(|output| read_words(output));
+        let roots = Vec::from_iter(
+            self.roots.iter().map(|root| root.create_last_input(&self.bytes, &mut chaining_values)),
+        );
         let mut sums = [0; EXPANSION_WORD_COUNT];
         for (group, sums) in sums.chunks_mut(EXPANSION_WORD_COUNT / EXPANSION_GROUP_COUNT).enumerate() {
             let first_counter = (group * LANE_COUNT) as u32;
             let [low_sums, high_sums] = self.arch.dispatch(ExpansionSum { roots: &roots, first_counter });
             for (index, pair) in sums.as_chunks_mut().0.iter_mut().enumerate() {
-                *pair = [&low_sums, &high_sums].map(|sums| sums[index % 16][index / 16] as u16);
+                *pair = [low_sums[index % 16][index / 16] as u16, high_sums[index % 16][index / 16] as u16];
             }
         }
         sums
     }
 
-    fn push_chunks(&mut self, key: [u32; 8], mode: u32, message: &[u8]) {
-        let padded_byte_count = message.len().max(1).next_multiple_of(BLOCK_BYTES);
-        let chunk_count = padded_byte_count.div_ceil(CHUNK_BYTES);
+    /// Pads the message from `start` to the end of `bytes`, and adds its chunks.
+    #[inline]
+    fn finish_message(&mut self, key: Option<&[u8; 32]>, start: usize) {
+        let end = self.bytes.len();
+        // A constant length makes this a few stores instead of a call.
+        self.bytes.extend_from_slice(&[0; BLOCK_BYTES]);
+        self.bytes.truncate(start + (end - start).max(1).next_multiple_of(BLOCK_BYTES));
+        let (key, mode) = key.map_or((IV, 0), |key| (read_words(key), KEYED_HASH));
+        let create_chunk = |index: usize, last_flags| Node {
+            key,
+            start: start + index * CHUNK_BYTES,
+            byte_count: CHUNK_BYTES.min(end - start - index * CHUNK_BYTES) as u32,
+            counter: index as u32,
+            flags: mode,
+            first_flags: CHUNK_START,
+            last_flags,
+        };
+        if let chunk_count @ 2.. = (end - start).div_ceil(CHUNK_BYTES) {
+            self.trees.push((self.roots.len(), chunk_count));
+            self.tree_nodes.extend((0..chunk_count).map(|index| create_chunk(index, CHUNK_END)));
+        }
+        self.roots.push(create_chunk(0, CHUNK_END | ROOT));
+    }
+
+    /// Replaces each pair of a tree's nodes by their parent, level by level, until only its root is left.
+    fn reduce_trees(&mut self) {
+        let mut children = Vec::with_capacity(self.tree_nodes.len());
+        while !self.trees.is_empty() {
+            let mut unread_nodes = &self.tree_nodes[..];
+            children.clear();
+            for &(_, node_count) in &self.trees {
+                children.extend_from_slice(&unread_nodes[..node_count - node_count % 2]);
+                unread_nodes = &unread_nodes[node_count..];
+            }
+            let start = self.append_chaining_values(&children);
+            self.replace_children(start);
+        }
         if self.is_secret {
-            reserve_erasing(&mut self.bytes, padded_byte_count);
-            reserve_erasing(&mut self.nodes, chunk_count + 1);
-        }
-        let (start, end) = (self.bytes.len(), self.bytes.len() + message.len());
-        self.bytes.extend_from_slice(message);
-        self.bytes.resize(start + padded_byte_count, 0);
-        self.messages.push(self.nodes.len()..self.nodes.len() + chunk_count);
-        for chunk_index in 0..chunk_count {
-            let chunk_start = start + chunk_index * CHUNK_BYTES;
-            let mut unread = chunk_start..end.min(chunk_start + CHUNK_BYTES);
-            let (counter, flags) = (chunk_index as u32, mode | CHUNK_START);
-            let node = self.nodes.push_mut(Input { chaining_value: key, counter, flags, ..Input::default() });
-            take_block(node, &self.bytes, &mut unread);
-            self.unread_ranges.push(unread);
-        }
-        if chunk_count > 1 {
-            // The node after a message's chunks is the template of its parents.
-            let (byte_count, flags) = (BLOCK_BYTES as u32, mode | PARENT);
-            self.nodes.push(Input { chaining_value: key, byte_count, flags, ..Input::default() });
-            self.unread_ranges.push(0..0);
+            children.zeroize();
         }
     }
 
-    /// Leaves the last compression of each message in its first node.
-    fn reduce_to_roots(&mut self) {
-        self.absorb_chunks();
-        let max_chunk_count = self.messages.iter().map(Range::len).max().unwrap_or(1);
-        for level in 0..max_chunk_count.next_power_of_two().ilog2() {
-            self.merge_subtrees(1 << level);
+    /// Appends the outputs of `nodes` to `bytes`, where each pair is the block of its parent, and returns their start.
+    fn append_chaining_values(&mut self, nodes: &[Node]) -> usize {
+        let (start, byte_count) = (self.bytes.len(), nodes.len() * CHAINING_VALUE_BYTES);
+        if self.is_secret {
+            reserve_erasing(&mut self.bytes, byte_count);
         }
-        self.messages.iter().for_each(|message| self.nodes[message.start].flags |= ROOT);
+        self.bytes.resize(start + byte_count, 0);
+        let (inputs, outputs) = self.bytes.split_at_mut(start);
+        self.compressor.hash_nodes(
+            self.arch,
+            inputs,
+            nodes,
+            outputs.as_chunks_mut::<CHAINING_VALUE_BYTES>().0,
+        );
+        start
     }
 
-    /// Compresses all but the last block of each chunk. A lane takes the next chunk as soon as its own ends.
-    fn absorb_chunks(&mut self) {
-        let (mut indexes, mut lane_count, mut next_indexes) = ([0; LANE_COUNT], 0, 0..self.nodes.len());
-        loop {
-            let unread_indexes = next_indexes.by_ref().filter(|&index| !self.unread_ranges[index].is_empty());
-            for index in unread_indexes.take(LANE_COUNT - lane_count) {
-                indexes[lane_count] = index;
-                lane_count += 1;
+    /// Moves each tree one level up. The parents' blocks are in `bytes` from `start` on.
+    fn replace_children(&mut self, mut start: usize) {
+        let (nodes, mut read_index, mut write_index) = (&mut self.tree_nodes, 0, 0);
+        self.trees.retain_mut(|(message_index, node_count)| {
+            let first_index = write_index;
+            for offset in (0..*node_count).step_by(2) {
+                let mut node = nodes[read_index + offset];
+                if offset + 1 < *node_count {
+                    let (byte_count, flags) = (BLOCK_BYTES as u32, node.flags | PARENT);
+                    node = Node { key: node.key, start, byte_count, flags, ..Node::default() };
+                    start += BLOCK_BYTES;
+                }
+                nodes[write_index] = node;
+                write_index += 1;
             }
-            if lane_count == 0 {
-                return;
+            read_index += std::mem::replace(node_count, write_index - first_index);
+            if *node_count == 1 {
+                write_index = first_index;
+                self.roots[*message_index] = Node { last_flags: ROOT, ..nodes[first_index] };
             }
-            self.compressor.compress_nodes(self.arch, &self.nodes, &indexes[..lane_count], IV.len());
-            for lane in 0..std::mem::take(&mut lane_count) {
-                let (node, unread) = (&mut self.nodes[indexes[lane]], &mut self.unread_ranges[indexes[lane]]);
-                node.chaining_value = self.compressor.rows[lane][0];
-                node.flags &= !CHUNK_START;
-                take_block(node, &self.bytes, unread);
-                indexes[lane_count] = indexes[lane];
-                lane_count += usize::from(unread.start < unread.end);
-            }
-        }
-    }
-
-    /// Joins each subtree of `chunk_count` chunks that has an even index to the next one, if there is one.
-    fn merge_subtrees(&mut self, chunk_count: usize) {
-        let pairs: Vec<_> = (self.messages.iter().filter(|message| message.len() > chunk_count))
-            .flat_map(|message| {
-                let left_indexes = (message.start..message.end - chunk_count).step_by(2 * chunk_count);
-                left_indexes.map(|left_index| (left_index, message.end))
-            })
-            .collect();
-        for pairs in pairs.chunks(LANE_COUNT / 2) {
-            let mut indexes = [[0; 2]; LANE_COUNT / 2];
-            for (children, &(left_index, _)) in indexes.iter_mut().zip(pairs) {
-                *children = [left_index, left_index + chunk_count];
-            }
-            self.compressor.compress_nodes(
-                self.arch,
-                &self.nodes,
-                indexes[..pairs.len()].as_flattened(),
-                IV.len(),
-            );
-            for (&(left_index, template_index), [left, right]) in
-                pairs.iter().zip(self.compressor.rows.as_chunks().0)
-            {
-                let block = pulp::cast([left[0], right[0]]);
-                self.nodes[left_index] = Input { block, ..self.nodes[template_index] };
-            }
-        }
+            *node_count > 1
+        });
     }
 }
 
@@ -215,7 +198,8 @@ impl Drop for HashBatch {
     fn drop(&mut self) {
         if self.is_secret {
             self.bytes.as_mut_slice().zeroize();
-            self.nodes.as_mut_slice().zeroize();
+            self.roots.as_mut_slice().zeroize();
+            self.tree_nodes.as_mut_slice().zeroize();
             self.compressor.zeroize();
         }
         if self.bytes.capacity() <= MAX_RETAINED_BYTES {
@@ -223,23 +207,6 @@ impl Drop for HashBatch {
             RETAINED_BYTES.set(std::mem::take(&mut self.bytes));
         }
     }
-}
-
-/// Moves the first block of `unread` into `node`.
-#[inline(always)]
-fn take_block(node: &mut Input, bytes: &[u8], unread: &mut Range<usize>) {
-    let byte_count = unread.len().min(BLOCK_BYTES);
-    node.block = read_words(&bytes[unread.start..][..BLOCK_BYTES]);
-    node.byte_count = byte_count as u32;
-    unread.start += byte_count;
-    if unread.start == unread.end {
-        node.flags |= CHUNK_END;
-    }
-}
-
-#[inline(always)]
-fn read_words<const N: usize>(bytes: &[u8]) -> [u32; N] {
-    std::array::from_fn(|index| u32::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
 /// Like [`Vec::reserve`], but leaves no copy of the items in freed memory.

@@ -28,11 +28,15 @@ impl ReadAttempt {
         self.sent_ms + self.timeout_ms
     }
 
+    pub fn count_page_records(&self) -> u32 {
+        self.page_bytes / RECORD_BYTES
+    }
+
     /// Returns a query for the prefix of the result of `query` that fits the page.
     pub fn limit_query(&self, mut query: Query) -> Query {
         match &mut query {
             Query::Records { max_record_count, .. } => {
-                *max_record_count = (self.page_bytes / RECORD_BYTES).min(*max_record_count);
+                *max_record_count = self.count_page_records().min(*max_record_count);
             }
             &mut Query::Blocks { first_height } => {
                 return Query::BlockPage { first_height, max_bytes: self.page_bytes };

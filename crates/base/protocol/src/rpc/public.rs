@@ -25,6 +25,12 @@ pub enum EventKind {
     OperationRefused,
     ConfigurationChanged,
     WindowsStarted,
+    TradeBooked,
+    SetTendered,
+    SetSettled,
+    SetCancelled,
+    SetReleased,
+    NettingApplied,
 }
 
 impl EventKind {
@@ -44,7 +50,7 @@ pub struct PublicRecord {
     /// [`Selection::Trades`], the index among all records of the block.
     pub index: u32,
     pub kind: EventKind,
-    /// That of the trade, payment or bond operation.
+    /// That of the trade, payment, bond operation or netting submission.
     pub nullifier: Option<Nullifier>,
     /// Only for a claim. The venue of a proven trade would help a dealer tell whether a request has traded.
     pub venue: Option<VenueId>,
@@ -101,6 +107,14 @@ impl PublicRecord {
             }
             Event::ConfigurationChanged(_) => from_kind(EventKind::ConfigurationChanged),
             Event::WindowsStarted { .. } => from_kind(EventKind::WindowsStarted),
+            Event::TradeBooked(_) => from_kind(EventKind::TradeBooked),
+            Event::SetTendered(_) => from_kind(EventKind::SetTendered),
+            Event::SetSettled(_) => from_kind(EventKind::SetSettled),
+            Event::SetCancelled(_) => from_kind(EventKind::SetCancelled),
+            Event::SetReleased { .. } => from_kind(EventKind::SetReleased),
+            Event::NettingApplied(ref effects) => {
+                with_nullifier(EventKind::NettingApplied, effects.nullifier)
+            }
         }
     }
 }

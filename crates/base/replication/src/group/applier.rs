@@ -1,13 +1,13 @@
 //! Openraft's state machine, and the thread that applies committed entries to the [`Store`].
 //!
-//! A commit does not wait for that thread, or even wake it: the entry is durable in the Raft log. The thread runs once a
-//! second, when a backlog has built up, and before anything reads the logs.
+//! A commit does not wait for that thread, and wakes it only after a pause: the entry is durable in the Raft log. The thread runs
+//! at an interval while entries arrive, when a backlog has built up, and before anything reads the logs.
 
 use std::{
     io,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
         mpsc,
     },
     thread::{self, Thread},
@@ -30,7 +30,8 @@ use super::{
 };
 use crate::{Status, StorageError, streams::Streams};
 
-const MAX_APPLY_DELAY: Duration = Duration::from_secs(1);
+/// Other processes read the logs too, such as the export of a disclosure just after its trade.
+const MAX_APPLY_DELAY: Duration = Duration::from_millis(100);
 /// A backlog of this size wakes the thread.
 const WAKEUP_BYTES: usize = 1 << 20;
 /// Commits wait for a backlog of this size.
@@ -56,6 +57,8 @@ struct SharedState {
     committed: Mutex<AppliedState>,
     durable: Mutex<AppliedState>,
     backlog_bytes: AtomicUsize,
+    /// Whether the next entry must wake the thread.
+    is_idle: AtomicBool,
     thread: OnceLock<Thread>,
 }
 
@@ -69,12 +72,14 @@ impl ApplierWorker {
     /// Returns after [`Applier::stop_worker`] or a storage error.
     pub fn run(mut self, checkpoint_interval: Duration) -> Result<(), StorageError> {
         let (mut checkpoint_time, mut applied_bytes) = (Instant::now(), 0);
+        let mut has_new_entries = false;
         loop {
             match self.tasks.try_recv() {
                 Ok(Task::Apply(entry)) => {
                     self.store.apply_entry(&entry)?;
                     self.shared.backlog_bytes.fetch_sub(entry.estimate_bytes(), Ordering::Relaxed);
                     applied_bytes += entry.estimate_bytes();
+                    has_new_entries = true;
                 }
                 Ok(Task::Call(run_function)) => {
                     self.store.streams.flush_logs()?;
@@ -85,8 +90,8 @@ impl ApplierWorker {
                 }
                 Err(mpsc::TryRecvError::Empty) => {
                     self.store.streams.flush_logs()?;
-                    if checkpoint_time.elapsed() < checkpoint_interval {
-                        thread::park_timeout(MAX_APPLY_DELAY.min(checkpoint_interval));
+                    if let Some(remaining_time) = checkpoint_interval.checked_sub(checkpoint_time.elapsed()) {
+                        self.wait_for_tasks(std::mem::take(&mut has_new_entries), remaining_time);
                         continue;
                     }
                     applied_bytes = CHECKPOINT_BYTES;
@@ -98,6 +103,13 @@ impl ApplierWorker {
                 (checkpoint_time, applied_bytes) = (Instant::now(), 0);
             }
         }
+    }
+
+    fn wait_for_tasks(&self, is_busy: bool, timeout: Duration) {
+        self.shared.is_idle.store(!is_busy, Ordering::SeqCst);
+        // An entry that precedes the flag does not wake the thread.
+        let is_idle = !is_busy && self.shared.backlog_bytes.load(Ordering::SeqCst) == 0;
+        thread::park_timeout(if is_idle { timeout } else { timeout.min(MAX_APPLY_DELAY) });
     }
 }
 
@@ -179,7 +191,7 @@ impl Applier {
         state.record_entry(&entry);
         self.publish_state(&state, !matches!(entry.payload, Payload::Command(Command::Write(_))));
         let byte_count = entry.estimate_bytes();
-        let backlog_bytes = self.shared.backlog_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        let backlog_bytes = self.shared.backlog_bytes.fetch_add(byte_count, Ordering::SeqCst) + byte_count;
         _ = self.tasks.send(Task::Apply(entry));
         backlog_bytes
     }
@@ -216,7 +228,7 @@ impl RaftStateMachine<Types> for Applier {
             responder.into_iter().for_each(|responder| responder.send(()));
             if backlog_bytes >= MAX_BACKLOG_BYTES {
                 self.call_store(|_| Ok(())).await.map_err(io::Error::other)?;
-            } else if backlog_bytes >= WAKEUP_BYTES {
+            } else if backlog_bytes >= WAKEUP_BYTES || self.shared.is_idle.swap(false, Ordering::SeqCst) {
                 self.wake_thread();
             }
         }

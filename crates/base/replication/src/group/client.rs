@@ -17,11 +17,14 @@ use openraft::{
     },
     type_config::alias::{SnapshotOf, VoteOf},
 };
+use tokio::time::{Instant, sleep_until};
+use vireo_runtime::measure_cpu_pressure;
 
 use super::{
     applier::SnapshotData,
     link::{Link, REQUEST_TIMEOUT, RequestError},
     messages::{Request, Response},
+    pacer::{FollowerPacer, compute_batch_interval},
     snapshot::SnapshotSender,
     types::{Entry, Types},
 };
@@ -44,6 +47,7 @@ impl From<RequestError> for RPCError<Types> {
 pub struct Network {
     pub link: Arc<Link>,
     pub snapshots: Arc<SnapshotSender>,
+    pub pacer: Arc<FollowerPacer>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -119,6 +123,8 @@ struct Pipeline<'a, S> {
     responses: FuturesOrdered<BoxFuture<'static, (usize, AppendResponse)>>,
     pending_bytes: usize,
     has_sent_request: bool,
+    /// Before this time, a second follower gets no further request. It is `None` while the peer catches up.
+    next_batch_at: Option<Instant>,
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
@@ -126,13 +132,22 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
         loop {
             let has_capacity =
                 self.responses.len() < MAX_PIPELINED_REQUESTS && self.pending_bytes < MAX_PIPELINED_BYTES;
+            let (pacer, peer_index) = (&self.client.network.pacer, self.client.peer_index);
+            // Openraft builds a request when it is polled, from all entries so far.
+            let batch_time = self
+                .next_batch_at
+                .filter(|time| Instant::now() < *time && pacer.is_second_follower(peer_index));
             tokio::select! {
                 biased;
                 Some((byte_count, response)) = self.responses.next() => {
                     self.pending_bytes -= byte_count;
+                    if let Ok(Ok(Some(last_id))) = response {
+                        pacer.record_acknowledgement(peer_index, last_id.into());
+                    }
                     return Some(response);
                 }
-                Some(request) = self.requests.next(), if has_capacity => self.send_request(request),
+                Some(request) = self.requests.next(), if has_capacity && batch_time.is_none() => self.send_request(request),
+                () = async { sleep_until(batch_time.expect("the branch is enabled")).await }, if batch_time.is_some() => {}
                 else => return None,
             }
         }
@@ -144,6 +159,10 @@ impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'_, S> {
         if std::mem::replace(&mut self.has_sent_request, true) && request.entries.is_empty() {
             return;
         }
+        let is_current =
+            request.entries.last().is_some_and(|entry| Some(entry.log_id) >= request.leader_commit);
+        self.next_batch_at =
+            is_current.then(|| Instant::now() + compute_batch_interval(measure_cpu_pressure()));
         let (byte_count, response) = self.client.send_entries(request);
         self.pending_bytes += byte_count;
         self.responses.push_back(response.map(move |response| (byte_count, response)).boxed());
@@ -166,8 +185,14 @@ impl RaftNetworkV2<Types> for PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let (requests, responses) = (input.fuse(), FuturesOrdered::new());
-        let pipeline =
-            Pipeline { client: self, requests, responses, pending_bytes: 0, has_sent_request: false };
+        let pipeline = Pipeline {
+            client: self,
+            requests,
+            responses,
+            pending_bytes: 0,
+            has_sent_request: false,
+            next_batch_at: None,
+        };
         let responses = stream::unfold(pipeline, |mut pipeline| async {
             Some((pipeline.receive_response().await?, pipeline))
         });
@@ -199,7 +224,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let Network { link, snapshots } = &self.network;
+        let Network { link, snapshots, .. } = &self.network;
         tokio::select! {
             closed = cancel => Err(closed.into()),
             result = snapshots.send_snapshot(link, self.peer_index, vote.into()) => match result {

@@ -3,7 +3,7 @@
 //! ```text
 //! raft/applied       the owner, the lineage, the last applied entry and the end of each log
 //! raft/log-<id>/     the Raft log of that lineage
-//! raft/incoming/     a replacement that is being written: logs/<name>/, files/<name>, and last its own `applied`
+//! raft/incoming/     a replacement that is being written: logs/<name>/, files/<name>, table/, and last its own `applied`
 //! raft/installing/   the same, once it has replaced the old state. A start completes the installation.
 //! ```
 
@@ -18,23 +18,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_protocol::wire::encode;
 use vireo_runtime::{
-    LogPosition, LogReader, SystemClock, WallClock, create_private_directory, find_tail_position, read_bytes,
-    sync_directory, write_private_file,
+    LogPosition, LogReader, RAFT_DIRECTORY, SUPERSEDED_PREFIX, SystemClock, TABLE_DIRECTORY, WallClock,
+    create_private_directory, find_tail_position, read_bytes, sync_directory, write_private_file,
 };
 
 use super::types::{AppliedState, Lineage};
 use crate::{GroupConfig, StorageConfig, StorageError};
 
-/// Within the data directory of each of three replicas. A backup must omit it.
-pub const RAFT_DIRECTORY: &str = "raft";
 /// Covers `applied` and the Raft log.
 const REPLICA_DISK_VERSION: u32 = 1;
 const APPLIED_FILE: &str = "applied";
 const RAFT_LOG_PREFIX: &str = "log-";
 const INCOMING_DIRECTORY: &str = "incoming";
 const INSTALLING_DIRECTORY: &str = "installing";
-/// Within the data directory. The data of a superseded lineage stays there until an operator deletes it.
-const SUPERSEDED_PREFIX: &str = "superseded-";
 
 /// A state to which the logs can be truncated.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,7 +130,7 @@ impl Directory {
         self.path.join(format!("{RAFT_LOG_PREFIX}{:016x}", lineage.id))
     }
 
-    fn list_raft_logs(&self) -> Result<Vec<PathBuf>, StorageError> {
+    pub fn list_raft_logs(&self) -> Result<Vec<PathBuf>, StorageError> {
         let mut paths = list_paths(&self.path)?;
         paths.retain(|path| {
             path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(RAFT_LOG_PREFIX))
@@ -199,10 +195,11 @@ impl Directory {
         Ok(write_private_file(directory.join(APPLIED_FILE), &encode(&file))?)
     }
 
-    /// Starts a replacement with empty logs and no file, in place of an earlier incomplete one.
+    /// Starts a replacement with empty logs, an empty table and no file, in place of an earlier incomplete one.
     pub fn reset_incoming(&self) -> Result<(), StorageError> {
         self.remove_incoming()?;
         create_directory(&self.get_incoming_file_path(""))?;
+        create_directory(&self.get_incoming_table_path().join(vireo_lsm::TABLES_DIRECTORY))?;
         self.config.logs.iter().try_for_each(|log| create_directory(&self.get_incoming_log_path(log.name)))
     }
 
@@ -216,6 +213,10 @@ impl Directory {
 
     pub fn get_incoming_file_path(&self, name: &str) -> PathBuf {
         self.path.join(INCOMING_DIRECTORY).join("files").join(name)
+    }
+
+    pub fn get_incoming_table_path(&self) -> PathBuf {
+        self.path.join(INCOMING_DIRECTORY).join(TABLE_DIRECTORY)
     }
 
     /// Replaces the state with the incoming one, whose content must be synced. The open logs are obsolete afterwards.
@@ -262,10 +263,9 @@ impl Directory {
                 .find(|name| is_kept(name))
                 .map(PathBuf::from);
             let previous_path = root.join(kept_name.as_deref().unwrap_or(Path::new("previous")));
-            for log in &self.config.logs {
-                let (staged_path, path) =
-                    (root.join("logs").join(log.name), self.config.data_directory.join(log.name));
-                let target = previous_path.join(log.name);
+            let logs = self.config.logs.iter().map(|log| (log.name, root.join("logs").join(log.name)));
+            for (name, staged_path) in logs.chain([(TABLE_DIRECTORY, root.join(TABLE_DIRECTORY))]) {
+                let (path, target) = (self.config.data_directory.join(name), previous_path.join(name));
                 steps.push(Step::Move { condition: staged_path.clone(), source: path.clone(), target });
                 steps.push(Step::create_move(staged_path, path));
             }
@@ -358,7 +358,7 @@ mod tests {
 
     #[test]
     fn install_all_of_a_snapshot_or_none_after_a_crash_at_any_step() {
-        for step_count in (0..9).map(Some).chain([None]) {
+        for step_count in (0..11).map(Some).chain([None]) {
             let root = tempfile::tempdir().unwrap();
             let directory = create_directory_with_data(root.path());
             let old_checkpoint = directory.recover_checkpoint().unwrap().unwrap();
@@ -372,7 +372,7 @@ mod tests {
             if let Some(step_count) = step_count {
                 directory.commit_incoming(&checkpoint).unwrap();
                 let steps = directory.list_installation_steps().unwrap();
-                assert_eq!(steps.len(), 8);
+                assert_eq!(steps.len(), 10);
                 steps[..step_count].iter().for_each(|step| step.run().unwrap());
             }
 
@@ -395,7 +395,7 @@ mod tests {
 
     #[test]
     fn keep_superseded_data_after_a_crash_at_any_step() {
-        for step_count in 0..8 {
+        for step_count in 0..10 {
             let root = tempfile::tempdir().unwrap();
             let directory = create_directory_with_data(root.path());
             let lineage = Lineage::generate(true, None);

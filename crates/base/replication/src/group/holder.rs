@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use super::types::Vote;
+use crate::Continuity;
 
 /// Of two values, the greater one is current.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -13,8 +14,32 @@ pub struct Holder {
     pub id: u64,
     /// How often two replicas were recovering at once, which can lose committed entries.
     interruption_count: u64,
-    /// Whether a session has been active since the last interruption.
-    pub has_been_active: bool,
+    /// The run of the latest active session. `None` until one has been active since the last interruption.
+    active_run: Option<Run>,
+}
+
+/// Sessions between which no committed entry can have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Run {
+    /// The `interruption_count` at its start. A session that stays active carries its run past later interruptions.
+    first_interruption_count: u64,
+    /// A lower bound on how long its sessions have run.
+    uptime_ms: u64,
+}
+
+impl Holder {
+    pub fn has_active_run(&self) -> bool {
+        self.active_run.is_some()
+    }
+
+    pub fn get_continuity(&self) -> Continuity {
+        let run = self.get_run();
+        Continuity { id: self.id.wrapping_add(run.first_interruption_count), prior_uptime_ms: run.uptime_ms }
+    }
+
+    fn get_run(&self) -> Run {
+        self.active_run.unwrap_or(Run { first_interruption_count: self.interruption_count, uptime_ms: 0 })
+    }
 }
 
 #[derive(Default)]
@@ -26,8 +51,7 @@ impl SharedHolder {
     }
 
     pub fn get_or_draw_holder(&self, origin: Vote) -> Holder {
-        let draw_holder =
-            || Holder { origin, id: rand::random(), interruption_count: 0, has_been_active: false };
+        let draw_holder = || Holder { origin, id: rand::random(), interruption_count: 0, active_run: None };
         *self.0.lock().get_or_insert_with(draw_holder)
     }
 
@@ -39,14 +63,36 @@ impl SharedHolder {
     pub fn record_interruption(&self) {
         if let Some(holder) = &mut *self.0.lock() {
             holder.interruption_count += 1;
-            holder.has_been_active = false;
+            holder.active_run = None;
         }
     }
 
-    /// The caller must have an active session under `holder_id`, with a quorum.
-    pub fn record_activation(&self, holder_id: u64) {
-        if let Some(holder) = self.0.lock().as_mut().filter(|holder| holder.id == holder_id) {
-            holder.has_been_active = true;
+    /// The caller must have an active session with a quorum, which started under `session_holder` `session_ms` ago.
+    pub fn record_activation(&self, session_holder: &Holder, session_ms: u64) {
+        if let Some(holder) = self.0.lock().as_mut().filter(|holder| holder.id == session_holder.id) {
+            let run = session_holder.get_run();
+            holder.active_run = Some(Run { uptime_ms: run.uptime_ms + session_ms, ..run });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_the_continuity_only_of_a_session_that_is_active_after_an_interruption() {
+        let shared = SharedHolder::default();
+        let session_holder =
+            shared.get_or_draw_holder(Vote { term: 1, candidate_index: 0, is_committed: true });
+        let id = session_holder.get_continuity().id;
+        let get_continuity = || shared.get_holder().unwrap().get_continuity();
+
+        shared.record_interruption();
+        shared.record_activation(&session_holder, 700);
+        assert_eq!(get_continuity(), Continuity { id, prior_uptime_ms: 700 });
+
+        shared.record_interruption();
+        assert_eq!(get_continuity(), Continuity { id: id.wrapping_add(2), prior_uptime_ms: 0 });
     }
 }

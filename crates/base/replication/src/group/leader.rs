@@ -16,19 +16,21 @@ use openraft::{
 };
 use tokio::{
     sync::oneshot,
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use vireo_protocol::wire::encode;
 
 use super::{
     Raft,
     applier::Applier,
+    cache_sender::send_chunks,
     holder::{Holder, SharedHolder},
+    link::Link,
     membership::manage_membership,
     types::{Command, Types},
 };
 use crate::{
-    GroupConfig, StartKind,
+    Cache, Continuity, GroupConfig, StartKind,
     session::{Authority, Burst, Callback, SessionQueue},
     storage::Context,
 };
@@ -39,7 +41,7 @@ const MAX_UNCOMMITTED_ENTRIES: usize = 16;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// What an operation counts towards [`MAX_BATCH_BYTES`] besides its content.
 const OPERATION_OVERHEAD_BYTES: usize = 32;
-/// A write without a completion waits this long for one to join.
+/// A write without a completion waits for one to join, until this long after the previous entry.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// Openraft rejects writes while its lease has expired, which need not end the session.
 const REJECTION_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -89,6 +91,8 @@ struct LeaderAuthority {
     fence_timeout: Duration,
     holder: Holder,
     shared_holder: Arc<SharedHolder>,
+    started_at: Instant,
+    cache: Cache,
 }
 
 impl Authority for LeaderAuthority {
@@ -97,7 +101,15 @@ impl Authority for LeaderAuthority {
     }
 
     fn get_start_kind(&self) -> StartKind {
-        if self.holder.has_been_active { StartKind::Takeover } else { StartKind::Restart }
+        if self.holder.has_active_run() { StartKind::Takeover } else { StartKind::Restart }
+    }
+
+    fn get_continuity(&self) -> Continuity {
+        self.holder.get_continuity()
+    }
+
+    fn get_cache(&self) -> Option<Cache> {
+        Some(self.cache.clone())
     }
 
     fn is_exclusive(&self) -> bool {
@@ -106,7 +118,7 @@ impl Authority for LeaderAuthority {
 
     fn record_activation(&self) {
         if self.is_exclusive() {
-            self.shared_holder.record_activation(self.holder.id);
+            self.shared_holder.record_activation(&self.holder, self.started_at.elapsed().as_millis() as u64);
         }
     }
 }
@@ -176,7 +188,7 @@ pub struct Leader<'a> {
     pub group: &'a GroupConfig,
     pub raft: &'a Raft,
     pub applier: &'a Applier,
-    pub holder: &'a Arc<SharedHolder>,
+    pub link: &'a Arc<Link>,
 }
 
 impl Leader<'_> {
@@ -232,8 +244,15 @@ impl Leader<'_> {
                     () = self.context.wait_until_stopping() => return,
                 }
                 let (holder, shared_holder) =
-                    (self.holder.get_or_draw_holder(vote.into()), self.holder.clone());
-                let authority = LeaderAuthority { term: term.clone(), fence_timeout, holder, shared_holder };
+                    (self.link.holder.get_or_draw_holder(vote.into()), self.link.holder.clone());
+                let authority = LeaderAuthority {
+                    term: term.clone(),
+                    fence_timeout,
+                    holder,
+                    shared_holder,
+                    started_at: Instant::now(),
+                    cache: self.link.cache.clone().with_term(vote.leader_id.term),
+                };
                 tracing::info!(term = vote.leader_id.term, kind = ?authority.get_start_kind(), "starting a session");
                 self.serve_session(&term, self.context.start_session(authority)).await;
             }
@@ -242,11 +261,15 @@ impl Leader<'_> {
             term.wait_until_settled(fence_timeout).await;
             manage_membership(self.raft, self.applier, self.group, &self.context.status).await
         };
+        let [first_sender, second_sender] =
+            self.group.list_peers().map(|index| send_chunks(self.link, index));
         tokio::select! {
             biased;
             _ = self.wait_for_vote(|current_vote| current_vote != Some(vote)) => {}
             () = serve_sessions => {}
             never = manage_voters => match never {},
+            never = first_sender => match never {},
+            never = second_sender => match never {},
         }
         self.context.status.lock().current_replicas.clear();
     }
@@ -262,14 +285,22 @@ impl Leader<'_> {
             while is_queue_due && proposals.len() < MAX_UNCOMMITTED_ENTRIES {
                 let batch = match deferred_batch.take().map_or_else(|| batcher.take_batch(), Ok) {
                     Ok(batch) => batch,
-                    Err(TryRecvError::Disconnected) if proposals.is_empty() => return,
+                    Err(TryRecvError::Disconnected) if proposals.is_empty() => {
+                        if batcher.queue.has_resigned() {
+                            self.transfer_leadership().await;
+                        }
+                        return;
+                    }
                     Err(error) => {
                         is_queue_due = error == TryRecvError::Disconnected;
                         break;
                     }
                 };
                 match self.submit_batch(term, batch).await {
-                    Submission::Accepted(proposal) => proposals.push_back(proposal),
+                    Submission::Accepted(proposal) => {
+                        proposals.push_back(proposal);
+                        ticks.reset();
+                    }
                     Submission::Deferred(batch) => {
                         deferred_batch = Some(batch);
                         break;
@@ -279,13 +310,7 @@ impl Leader<'_> {
             }
             tokio::select! {
                 biased;
-                _ = ticks.tick() => {
-                    if !term.has_quorum(self.group.get_quorum_timeout()) {
-                        return tracing::warn!("ending the session, since no quorum responds");
-                    }
-                    batcher.queue.renew_activation();
-                    is_queue_due = true;
-                }
+                _ = ticks.tick() => is_queue_due = true,
                 is_committed = wait_for_commit(&mut proposals) => {
                     let Some(proposal) = proposals.pop_front().filter(|_| is_committed) else { return };
                     self.run_callbacks(proposal.callbacks);
@@ -297,6 +322,10 @@ impl Leader<'_> {
                 }
                 () = async { sleep(REJECTION_RETRY_DELAY).await }, if deferred_batch.is_some() => {}
             }
+            if !term.has_quorum(self.group.get_quorum_timeout()) {
+                return tracing::warn!("ending the session, since no quorum responds");
+            }
+            batcher.queue.renew_activation();
         }
     }
 

@@ -10,17 +10,21 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use vireo_crypto::PublicKey;
-use vireo_protocol::wire::{Envelope, encode};
+use vireo_protocol::{
+    Release,
+    wire::{Envelope, encode},
+};
 use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TransportEvent};
 
 use super::{
+    duplicates::ProcessId,
     holder::SharedHolder,
     messages::{Body, Packet, Refusal, ReplicaMessage, Request, Response},
     types::Lineage,
 };
-use crate::{GroupConfig, MAX_WRITE_BYTES, REPLICA_COUNT, StorageError};
+use crate::{Cache, GroupConfig, MAX_WRITE_BYTES, REPLICA_COUNT, Status, StorageError};
 
 const FRAGMENT_BYTES: usize = 8 << 20;
 /// Holds the largest write with the rest of its batch.
@@ -45,13 +49,27 @@ pub enum RequestError {
 }
 
 pub enum LinkEvent {
-    Request { peer_index: u8, id: u64, lineage: Option<Lineage>, request: Request },
-    Connected { peer_index: u8 },
+    Request {
+        peer_index: u8,
+        id: u64,
+        lineage: Option<Lineage>,
+        request: Request,
+    },
+    Connected {
+        peer_index: u8,
+    },
+    /// A peer knows this later process of the own replica.
+    Superseded(ProcessId),
 }
 
 pub struct Link {
     pub lineage: Option<Lineage>,
     pub holder: Arc<SharedHolder>,
+    pub cache: Cache,
+    pub replica_index: u8,
+    /// The index of the peer whose connection has closed last.
+    pub disconnected_peer: watch::Sender<Option<u8>>,
+    process_ids: Mutex<[ProcessId; REPLICA_COUNT as usize]>,
     endpoint: Endpoint,
     keys: [PublicKey; REPLICA_COUNT as usize],
     next_id: AtomicU64,
@@ -72,6 +90,8 @@ impl Link {
     pub async fn start(
         group: &GroupConfig,
         lineage: Option<Lineage>,
+        process_id: ProcessId,
+        status: Arc<Mutex<Status>>,
     ) -> Result<(Arc<Self>, LinkReceiver), StorageError> {
         let keys = std::array::from_fn(|index| group.derive_signing_key(index as u8).get_public_key());
         let get_address = |index: u8| (keys[index as usize], group.replica_addresses[index as usize].clone());
@@ -88,8 +108,22 @@ impl Link {
         })
         .await?;
         let (holder, pending, next_id) = (Arc::default(), Mutex::default(), AtomicU64::new(rand::random()));
-        let link = Arc::new(Self { lineage, holder, endpoint, keys, next_id, pending });
-        Ok((link.clone(), LinkReceiver { link, events, fragments: Default::default() }))
+        let (replica_index, mut process_ids) = (group.replica_index, [ProcessId::default(); _]);
+        process_ids[usize::from(replica_index)] = process_id;
+        let process_ids = Mutex::new(process_ids);
+        let link = Arc::new(Self {
+            lineage,
+            holder,
+            cache: Cache::default(),
+            replica_index,
+            disconnected_peer: Default::default(),
+            process_ids,
+            endpoint,
+            keys,
+            next_id,
+            pending,
+        });
+        Ok((link.clone(), LinkReceiver { link, status, events, fragments: Default::default() }))
     }
 
     pub fn is_connected(&self, peer_index: u8) -> bool {
@@ -128,10 +162,29 @@ impl Link {
         self.send_packet(peer_index, id, Body::Response(response));
     }
 
+    /// Keeps the later process of each peer, and returns the known ids.
+    fn merge_process_ids(
+        &self,
+        ids: [ProcessId; REPLICA_COUNT as usize],
+    ) -> [ProcessId; REPLICA_COUNT as usize] {
+        let mut known_ids = self.process_ids.lock();
+        for index in (0..ids.len()).filter(|index| *index != usize::from(self.replica_index)) {
+            known_ids[index] = known_ids[index].max(ids[index]);
+        }
+        *known_ids
+    }
+
     /// Returns the size of the packet.
     fn send_packet(&self, peer_index: u8, id: u64, body: Body) -> usize {
         let peer = self.keys[peer_index as usize];
-        let packet = Packet { id, lineage: self.lineage, holder: self.holder.get_holder(), body };
+        let packet = Packet {
+            id,
+            lineage: self.lineage,
+            holder: self.holder.get_holder(),
+            process_ids: *self.process_ids.lock(),
+            release: Release::CURRENT,
+            body,
+        };
         let envelope = Envelope::new(peer, &ReplicaMessage::Packet(packet));
         let byte_count = envelope.payload.len();
         if byte_count <= FRAGMENT_BYTES {
@@ -154,6 +207,7 @@ impl Link {
 
 pub struct LinkReceiver {
     link: Arc<Link>,
+    status: Arc<Mutex<Status>>,
     events: mpsc::Receiver<TransportEvent>,
     /// By peer index: the id and the first bytes of an incomplete packet.
     fragments: [(u64, Vec<u8>); REPLICA_COUNT as usize],
@@ -175,11 +229,30 @@ impl LinkReceiver {
                 TransportEvent::Connected(_) => return Some(LinkEvent::Connected { peer_index }),
                 TransportEvent::Disconnected(_) => {
                     self.link.pending.lock().retain(|(index, _), _| *index != peer_index);
+                    self.link.disconnected_peer.send_replace(Some(peer_index));
                     continue;
                 }
                 TransportEvent::Message(envelope) => self.decode_packet(peer_index, &envelope),
             };
-            let Some(Packet { id, lineage, holder, body }) = packet else { continue };
+            let Some(Packet { id, lineage, holder, process_ids, release, body }) = packet else { continue };
+            if lineage.is_some() && lineage == self.link.lineage {
+                let (known_ids, own_index) =
+                    (self.link.merge_process_ids(process_ids), usize::from(self.link.replica_index));
+                if process_ids[own_index] > known_ids[own_index] {
+                    return Some(LinkEvent::Superseded(process_ids[own_index]));
+                }
+                if process_ids[usize::from(peer_index)] < known_ids[usize::from(peer_index)] {
+                    if matches!(body, Body::Request(_)) {
+                        self.link.send_response(
+                            peer_index,
+                            id,
+                            Response::Refused(Refusal::SupersededProcess),
+                        );
+                    }
+                    continue;
+                }
+            }
+            self.status.lock().peer_releases.insert(peer_index, release);
             if lineage == self.link.lineage {
                 self.link.holder.merge_holder(holder);
             }

@@ -5,9 +5,14 @@ use vireo_protocol::wire::{Channel, Message};
 
 use super::{
     directory::Checkpoint,
+    duplicates::ProcessId,
     holder::Holder,
     recovery::Position,
     types::{Entry, EntryId, Lineage, Vote},
+};
+use crate::{
+    REPLICA_COUNT,
+    cache::{Chunk, ChunkId},
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,6 +37,9 @@ pub struct Packet {
     pub id: u64,
     pub lineage: Option<Lineage>,
     pub holder: Option<Holder>,
+    /// By replica index: the sender's own, and the latest that it knows of each peer.
+    pub process_ids: [ProcessId; REPLICA_COUNT as usize],
+    pub release: vireo_protocol::Release,
     pub body: Body,
 }
 
@@ -44,10 +52,35 @@ pub enum Body {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
     GetPosition,
-    Append { vote: Vote, previous_id: Option<EntryId>, entries: Vec<Entry>, committed_id: Option<EntryId> },
-    Vote { vote: Vote, last_id: Option<EntryId>, transferring_vote: Option<Vote>, is_pre_vote: bool },
-    TransferLeadership { vote: Vote, successor_index: u8, last_id: Option<EntryId> },
-    Snapshot { vote: Vote, transfer_id: u64, step: SnapshotStep },
+    Append {
+        vote: Vote,
+        previous_id: Option<EntryId>,
+        entries: Vec<Entry>,
+        committed_id: Option<EntryId>,
+    },
+    Vote {
+        vote: Vote,
+        last_id: Option<EntryId>,
+        transferring_vote: Option<Vote>,
+        is_pre_vote: bool,
+    },
+    TransferLeadership {
+        vote: Vote,
+        successor_index: u8,
+        last_id: Option<EntryId>,
+    },
+    Snapshot {
+        vote: Vote,
+        transfer_id: u64,
+        step: SnapshotStep,
+    },
+    /// See [`crate::ExternalState`].
+    ExchangeState(Vec<u8>),
+    /// See [`crate::Cache`].
+    AppendChunks {
+        previous_id: ChunkId,
+        chunks: Vec<Chunk>,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -66,6 +99,7 @@ pub enum SnapshotStep {
 pub enum SnapshotItem {
     Segment { log: String, index: u32 },
     File { name: String },
+    TableFile(vireo_lsm::TreeFile),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -77,6 +111,8 @@ pub enum Response {
     Vote { vote: Vote, is_granted: bool, last_id: Option<EntryId> },
     Accepted,
     Refused(Refusal),
+    State(Vec<u8>),
+    ChunksAppended { last_id: ChunkId },
 }
 
 #[derive(Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -91,4 +127,6 @@ pub enum Refusal {
     UnknownTransfer,
     #[error("the peer has found the snapshot invalid: {0}")]
     InvalidSnapshot(String),
+    #[error("the peer knows a later process of this replica")]
+    SupersededProcess,
 }

@@ -4,21 +4,25 @@
 //! logs and files. A change of lineage stops all of that, and starts it again with a new recovery.
 
 mod applier;
+mod cache_sender;
 mod client;
 mod directory;
+mod duplicates;
 mod holder;
 mod leader;
 mod link;
 mod membership;
 mod messages;
+mod pacer;
 mod raft_log;
 mod recovery;
 mod server;
 mod snapshot;
+mod start_alone;
 mod store;
 mod types;
 
-use std::{convert::Infallible, sync::Arc, thread::JoinHandle, time::Duration};
+use std::{cell::Cell, convert::Infallible, sync::Arc, thread::JoinHandle, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use openraft::{SnapshotPolicy, async_runtime::watch::WatchReceiver};
@@ -31,9 +35,10 @@ use self::{
     applier::Applier,
     client::Network,
     directory::{Checkpoint, Directory},
+    duplicates::ProcessId,
     leader::Leader,
-    link::{Link, REQUEST_TIMEOUT},
-    messages::{Request, Response},
+    link::Link,
+    pacer::FollowerPacer,
     raft_log::RaftLog,
     recovery::{Decision, Position, decide_recovery},
     server::{Server, VoteGate},
@@ -41,7 +46,7 @@ use self::{
     store::Store,
     types::{EntryId, Lineage, Types},
 };
-pub use self::{directory::RAFT_DIRECTORY, messages::ReplicaMessage, recovery::Obstacle};
+pub use self::{messages::ReplicaMessage, recovery::Obstacle};
 use crate::{
     GroupConfig, ReplicaState, StartMode, Status, StorageConfig, StorageError,
     storage::{Context, spawn_thread},
@@ -66,6 +71,8 @@ enum Exit {
     Stop,
     FoundLineage,
     AdoptLineage(Lineage),
+    /// The recovery starts over with an id above this one.
+    SupersedeProcess(ProcessId),
 }
 
 pub(crate) struct Group {
@@ -80,27 +87,33 @@ impl Group {
 
     pub fn run(self, context: &Context) -> Result<(), StorageError> {
         let mut start_mode = self.config.start_mode;
+        create_runtime()?.block_on(duplicates::check_own_address(&self.config))?;
         if start_mode == StartMode::Alone {
+            create_runtime()?.block_on(start_alone::check_start_alone(&self.directory, &self.config))?;
             tracing::warn!("starting alone, which supersedes the data of both peers");
             Store::found_lineage(self.directory.clone(), &self.config, true)?;
         }
+        let mut process_id = ProcessId::default().generate_successor();
         loop {
-            let exit = self.run_lineage(context, std::mem::replace(&mut start_mode, StartMode::WithPeers));
+            let start_mode = std::mem::replace(&mut start_mode, StartMode::WithPeers);
+            let exit = self.run_lineage(context, start_mode, process_id);
             *context.status.lock() = Status::default();
             match exit? {
                 Exit::Stop => return Ok(()),
-
+                Exit::SupersedeProcess(id) => process_id = id.generate_successor(),
                 Exit::FoundLineage => Store::found_lineage(self.directory.clone(), &self.config, false)?,
                 Exit::AdoptLineage(lineage) => self.directory.adopt_lineage(lineage)?,
             }
         }
     }
 
-    fn run_lineage(&self, context: &Context, start_mode: StartMode) -> Result<Exit, StorageError> {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()
-            .map_err(StorageError::Thread)?;
+    fn run_lineage(
+        &self,
+        context: &Context,
+        start_mode: StartMode,
+        process_id: ProcessId,
+    ) -> Result<Exit, StorageError> {
+        let runtime = create_runtime()?;
         let (checkpoint, thread_exit) = (self.directory.recover_checkpoint()?, Arc::new(Notify::new()));
         let lineage = checkpoint.as_ref().map(|checkpoint| checkpoint.lineage);
         let has_unconverted_entries = checkpoint.is_none() && self.directory.has_log_entries()?;
@@ -109,14 +122,25 @@ impl Group {
             .transpose()?
             .unzip();
         let exit = runtime.block_on(async {
-            let (link, receiver) = Link::start(&self.config, lineage).await?;
-            let server =
-                Arc::new(Server::new(link, disk.clone(), has_unconverted_entries, context.status.clone()));
-            let replica =
-                Replica { context, config: &self.config, server: &server, started_at: Instant::now() };
+            let (link, receiver) =
+                Link::start(&self.config, lineage, process_id, context.status.clone()).await?;
+            let server = Arc::new(Server::new(
+                link,
+                disk.clone(),
+                has_unconverted_entries,
+                self.config.external_state.clone(),
+                context.status.clone(),
+            ));
+            let replica = Replica {
+                context,
+                config: &self.config,
+                server: &server,
+                started_at: Instant::now(),
+                has_running_peers: Cell::new(false),
+            };
             tokio::select! {
-                lineage = tokio::spawn(server.clone().serve_requests(receiver)) => {
-                    lineage.ok().flatten().map(Exit::AdoptLineage).ok_or(StorageError::Stopped)
+                exit = tokio::spawn(server.clone().serve_requests(receiver)) => {
+                    exit.unwrap_or(Err(StorageError::Stopped))
                 }
                 () = thread_exit.notified() => Err(StorageError::Stopped),
                 exit = replica.run(start_mode) => exit,
@@ -151,6 +175,10 @@ impl Group {
     }
 }
 
+fn create_runtime() -> Result<tokio::runtime::Runtime, StorageError> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(StorageError::Thread)
+}
+
 type DiskThread = JoinHandle<Result<(), StorageError>>;
 
 fn spawn_disk_thread(
@@ -167,6 +195,8 @@ struct Replica<'a> {
     config: &'a GroupConfig,
     server: &'a Server,
     started_at: Instant,
+    /// Whether both peers have answered, and had recovered.
+    has_running_peers: Cell<bool>,
 }
 
 impl Replica<'_> {
@@ -190,18 +220,20 @@ impl Replica<'_> {
             disk.raft_log.sync_vote(vote).await.map_err(StorageError::from_raft)?;
         }
         let (link, snapshots) = (&self.server.link, Arc::new(SnapshotSender::new(disk.applier.clone())));
-        let network = Network { link: link.clone(), snapshots: snapshots.clone() };
+        let pacer = Arc::new(FollowerPacer::new(self.context.status.clone()));
+        let network = Network { link: link.clone(), snapshots: snapshots.clone(), pacer };
         let (index, raft_config) = (self.config.replica_index, create_raft_config(self.config)?);
         let raft = Raft::new(index, raft_config, network, disk.raft_log.clone(), disk.applier.clone()).await;
         let raft = raft.map_err(StorageError::from_raft)?;
         let raft = self.server.raft.get_or_init(|| raft);
         let serve_as_member = async {
             tokio::select! {
-                () = self.catch_up(min_id) => raft.runtime_config().elect(true),
+                () = self.catch_up(min_id) => {}
                 () = self.context.wait_until_stopping() => return,
             }
             let (context, group) = (self.context, self.config);
-            Leader { context, group, raft, applier: &disk.applier, holder: &link.holder }.serve_terms().await;
+            let leader = Leader { context, group, raft, applier: &disk.applier, link };
+            tokio::join!(self.enable_elections(raft), leader.serve_terms());
         };
         tokio::select! {
             () = serve_as_member => Ok(Exit::Stop),
@@ -211,22 +243,21 @@ impl Replica<'_> {
 
     /// Asks each peer for its position until the answers allow a decision other than to wait.
     async fn wait_for_decision(&self) -> Decision {
-        let fetch_position = async |peer_index: u8, delay: Duration| {
+        let fetch_position = async |peer_index: u8, delay: Duration, is_first: bool| {
             sleep(delay).await;
-            match self.server.link.send_request(peer_index, Request::GetPosition, REQUEST_TIMEOUT).await {
-                Ok(Response::Position(position)) => (peer_index, Some(position)),
-                _ => (peer_index, None),
-            }
+            (peer_index, self.server.fetch_position(peer_index, is_first).await)
         };
         let mut answers = self.config.list_peers().map(|index| (index, None::<Position>));
         let mut requests = FuturesUnordered::from_iter(
-            self.config.list_peers().map(|index| fetch_position(index, Duration::ZERO)),
+            self.config
+                .list_peers()
+                .map(|index| fetch_position(index, Duration::ZERO, self.server.raft.get().is_none())),
         );
         let mut logged_obstacle = None;
         loop {
             let (peer_index, position) =
                 requests.next().await.expect("each response is followed by a request");
-            requests.push(fetch_position(peer_index, RECOVERY_POLL_INTERVAL));
+            requests.push(fetch_position(peer_index, RECOVERY_POLL_INTERVAL, position.is_none()));
             // An answer stays valid if its peer stops afterwards.
             for (_, answer) in
                 answers.iter_mut().filter(|(index, _)| *index == peer_index && position.is_some())
@@ -241,6 +272,10 @@ impl Replica<'_> {
                     }
                     Decision::Wait(obstacle) => obstacle,
                     decision => {
+                        let is_running = |(_, answer): &(_, Option<Position>)| {
+                            answer.as_ref().is_some_and(|peer| peer.is_recovered)
+                        };
+                        self.has_running_peers.set(answers.iter().all(is_running));
                         if answers.iter().flat_map(|(_, answer)| answer).any(|peer| !peer.is_recovered) {
                             self.server.link.holder.record_interruption();
                         }
@@ -265,7 +300,7 @@ impl Replica<'_> {
     async fn catch_up(&self, min_id: Option<EntryId>) {
         self.context.status.lock().obstacle = Some(Obstacle::MissingEntries);
         sleep_until(self.started_at + self.config.get_leader_lease()).await;
-        let min_id = std::cell::Cell::new(min_id);
+        let min_id = Cell::new(min_id);
         let lower_minimum = async {
             loop {
                 *self.server.vote_gate.lock() = VoteGate::Minimum(min_id.get());
@@ -287,6 +322,35 @@ impl Replica<'_> {
         *self.server.vote_gate.lock() = VoteGate::Open;
         let mut status = self.context.status.lock();
         (status.state, status.obstacle) = (ReplicaState::Standby, None);
+    }
+
+    /// Two running peers get the time for an election of their own, since only they have the [`crate::Cache`].
+    async fn enable_elections(&self, raft: &Raft) {
+        let delay = self.config.get_leader_lease() * 3 * u32::from(self.has_running_peers.get());
+        let run_elections = async {
+            sleep_until(self.started_at + delay).await;
+            raft.runtime_config().elect(true);
+            self.replace_disconnected_leaders(raft).await
+        };
+        tokio::select! {
+            biased;
+            () = self.context.wait_until_stopping() => {}
+            () = run_elections => {}
+        }
+    }
+
+    /// Starts an election as soon as the lease of a leader whose connection has closed allows one. Openraft waits for
+    /// another election timeout, in which a slow leader can resume. It ignores the trigger if the lease has been renewed.
+    async fn replace_disconnected_leaders(&self, raft: &Raft) {
+        let mut disconnected_peer = self.server.link.disconnected_peer.subscribe();
+        while disconnected_peer.changed().await.is_ok() {
+            let peer_index = *disconnected_peer.borrow_and_update();
+            if peer_index == raft.server_metrics().borrow_watched().current_leader {
+                // The other follower may have received the leader's last request a little later.
+                sleep(self.config.get_leader_lease() + self.config.election_timeout / 10).await;
+                _ = raft.trigger().elect(true).await;
+            }
+        }
     }
 
     /// Purges the entries that a checkpoint covers, beyond the retained size. Returns only if Raft has failed.
@@ -313,11 +377,12 @@ impl Replica<'_> {
 fn create_raft_config(group: &GroupConfig) -> Result<Arc<openraft::Config>, StorageError> {
     let timeout_ms = group.election_timeout.as_millis() as u64;
     let config = openraft::Config {
-        election_timeout_min: timeout_ms,
+        election_timeout_min: timeout_ms * 4 / 3,
         // Openraft takes this as the leader's lease, too.
         election_timeout_max: group.get_leader_lease().as_millis() as u64,
-        // As rare as openraft allows: their sum must be below the election timeout.
-        heartbeat_interval: timeout_ms * 2 / 3,
+        // Heartbeats are most of an idle group's CPU time. Their longest gap is the sum of these two, which must be below
+        // `election_timeout_min`, and a round trip below the fence timeout.
+        heartbeat_interval: timeout_ms * 14 / 15,
         heartbeat_min_interval: Some(timeout_ms * 3 / 10),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,

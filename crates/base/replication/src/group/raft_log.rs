@@ -42,6 +42,16 @@ enum Record {
     Purge(EntryId),
 }
 
+/// Returns whether the Raft log in `directory` has an entry. It changes no file.
+pub fn has_raft_entries(directory: &Path) -> Result<bool, StorageError> {
+    let mut has_entries = false;
+    LogReader::default().scan_directory(directory, |stored| {
+        has_entries = has_entries || matches!(borsh::from_slice(&stored.bytes), Ok(Record::Entry(_)));
+        Ok::<_, StorageError>(())
+    })?;
+    Ok(has_entries)
+}
+
 struct Slot {
     id: EntryId,
     byte_count: usize,
@@ -210,7 +220,8 @@ impl RaftLog {
             }
             retention_key = stored.retention_key;
             Ok::<_, StorageError>(())
-        })?;
+        })?
+        .recycle_segments()?;
         let first_index = content.purged_id.map_or(0, |id| id.index + 1);
         if content.purged_id > applied_id
             || content.slots.iter().zip(first_index..).any(|(slot, index)| slot.id.index != index)

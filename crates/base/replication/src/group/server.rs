@@ -6,14 +6,14 @@ use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, V
 use parking_lot::Mutex;
 
 use super::{
-    Disk, Raft,
-    link::{Link, LinkEvent, LinkReceiver},
+    Disk, Exit, Raft,
+    link::{Link, LinkEvent, LinkReceiver, REQUEST_TIMEOUT},
     messages::{Refusal, Request, Response},
     recovery::Position,
     snapshot::SnapshotReceiver,
-    types::{EntryId, Lineage},
+    types::EntryId,
 };
-use crate::{Obstacle, ReplicaState, Status, StorageError};
+use crate::{ExternalState, Obstacle, ReplicaState, Status, StorageError};
 
 /// Which candidates this replica may vote for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +34,7 @@ pub struct Server {
     pub raft: OnceLock<Raft>,
     pub vote_gate: Mutex<VoteGate>,
     has_unconverted_entries: bool,
+    external_state: Option<Arc<dyn ExternalState>>,
     status: Arc<Mutex<Status>>,
     snapshots: SnapshotReceiver,
 }
@@ -43,11 +44,12 @@ impl Server {
         link: Arc<Link>,
         disk: Option<Disk>,
         has_unconverted_entries: bool,
+        external_state: Option<Arc<dyn ExternalState>>,
         status: Arc<Mutex<Status>>,
     ) -> Self {
         let (raft, vote_gate, snapshots) =
             (OnceLock::new(), VoteGate::Closed.into(), SnapshotReceiver::default());
-        Self { link, disk, raft, vote_gate, has_unconverted_entries, status, snapshots }
+        Self { link, disk, raft, vote_gate, has_unconverted_entries, external_state, status, snapshots }
     }
 
     pub fn get_position(&self) -> Position {
@@ -65,10 +67,11 @@ impl Server {
         }
     }
 
-    /// Returns the lineage of a peer's request if this replica must adopt it, or `None` if the endpoint has closed.
-    pub async fn serve_requests(self: Arc<Self>, mut receiver: LinkReceiver) -> Option<Lineage> {
+    /// Returns once a peer's packet shows that this replica must start over or stop.
+    pub async fn serve_requests(self: Arc<Self>, mut receiver: LinkReceiver) -> Result<Exit, StorageError> {
         loop {
-            let (peer_index, id, lineage, request) = match receiver.receive_event().await? {
+            let event = receiver.receive_event().await.ok_or(StorageError::Stopped)?;
+            let (peer_index, id, lineage, request) = match event {
                 LinkEvent::Request { peer_index, id, lineage, request } => (peer_index, id, lineage, request),
                 LinkEvent::Connected { peer_index } => {
                     if let Some(raft) = self.raft.get().cloned() {
@@ -76,13 +79,22 @@ impl Server {
                     }
                     continue;
                 }
+                // The predecessor's clock was ahead.
+                LinkEvent::Superseded(id) if self.raft.get().is_none() => {
+                    return Ok(Exit::SupersedeProcess(id));
+                }
+                LinkEvent::Superseded(_) => {
+                    return Err(StorageError::SupersededProcess { replica_index: self.link.replica_index });
+                }
             };
-            if lineage != self.link.lineage && !matches!(request, Request::GetPosition) {
+            if lineage != self.link.lineage
+                && !matches!(request, Request::GetPosition | Request::ExchangeState(_))
+            {
                 // Before Raft runs, the recovery protocol decides that.
                 if let Some(lineage) = lineage.filter(|_| self.raft.get().is_some())
                     && self.get_position().must_adopt(&lineage)
                 {
-                    return Some(lineage);
+                    return Ok(Exit::AdoptLineage(lineage));
                 }
                 self.link.send_response(peer_index, id, Response::Refused(Refusal::OtherLineage));
                 continue;
@@ -98,16 +110,41 @@ impl Server {
         }
     }
 
+    fn exchange_state(&self, peer_state: &[u8]) -> Response {
+        let state = self.external_state.as_ref().inspect(|state| state.merge_state(peer_state));
+        Response::State(state.map(|state| state.read_state()).unwrap_or_default())
+    }
+
+    /// Returns a peer's position, after exchanging the external state with it if `is_first` is set.
+    pub async fn fetch_position(&self, peer_index: u8, is_first: bool) -> Option<Position> {
+        let send_request = |request| self.link.send_request(peer_index, request, REQUEST_TIMEOUT);
+        if let Some(state) = self.external_state.as_ref().filter(|_| is_first) {
+            let Ok(Response::State(peer_state)) =
+                send_request(Request::ExchangeState(state.read_state())).await
+            else {
+                return None;
+            };
+            state.merge_state(&peer_state);
+        }
+        let Ok(Response::Position(position)) = send_request(Request::GetPosition).await else { return None };
+        Some(position)
+    }
+
     async fn handle_request(&self, request: Request) -> Result<Response, StorageError> {
         let (Some(raft), Some(disk)) = (self.raft.get(), &self.disk) else {
             return Ok(match request {
                 Request::GetPosition => Response::Position(self.get_position()),
+                Request::ExchangeState(state) => self.exchange_state(&state),
                 _ => Response::Refused(Refusal::Recovering),
             });
         };
         let vote_gate = *self.vote_gate.lock();
         Ok(match request {
             Request::GetPosition => Response::Position(self.get_position()),
+            Request::ExchangeState(state) => self.exchange_state(&state),
+            Request::AppendChunks { previous_id, chunks } => {
+                Response::ChunksAppended { last_id: self.link.cache.receive_chunks(previous_id, chunks) }
+            }
             Request::Append { vote, previous_id, entries, committed_id } => {
                 let request = AppendEntriesRequest {
                     vote: vote.into(),

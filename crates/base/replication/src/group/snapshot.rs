@@ -1,8 +1,9 @@
-//! The transfer of all logs and files, in chunks, to a replica that needs entries which the Raft log no longer has.
+//! The transfer of all logs, files and rows, in chunks, to a replica that needs entries which the Raft log no longer has.
 
 use std::{
     fs::File,
     os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -13,7 +14,8 @@ use tokio::{
     sync::{Mutex, RwLock},
     task::spawn_blocking,
 };
-use vireo_runtime::{SegmentView, get_segment_path, measure_segment, sync_directory};
+use vireo_lsm::{TABLES_DIRECTORY, list_tree_files, verify_tree};
+use vireo_runtime::{SegmentView, TABLE_DIRECTORY, get_segment_path, measure_segment, sync_directory};
 
 use super::{
     Raft,
@@ -37,6 +39,7 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(300);
 enum Source {
     Segment(SegmentView),
     File(Vec<u8>),
+    TableFile { file: File, path: PathBuf, length: u64 },
 }
 
 impl Source {
@@ -44,6 +47,7 @@ impl Source {
         match self {
             Self::Segment(view) => view.length,
             Self::File(content) => content.len() as u64,
+            Self::TableFile { length, .. } => *length,
         }
     }
 
@@ -52,6 +56,11 @@ impl Source {
             Self::Segment(view) => view.read_bytes(offset, CHUNK_BYTES)?,
             Self::File(content) => {
                 content[offset as usize..content.len().min(offset as usize + CHUNK_BYTES)].to_vec()
+            }
+            Self::TableFile { file, path, length } => {
+                let mut bytes = vec![0; CHUNK_BYTES.min((length - offset) as usize)];
+                file.read_exact_at(&mut bytes, offset).map_err(StorageError::from_io(path))?;
+                bytes
             }
         })
     }
@@ -72,6 +81,11 @@ fn capture_snapshot(store: &mut Store) -> Result<(Checkpoint, Vec<(SnapshotItem,
     for file in &config.files {
         let source = store.streams.read_file(file.name)?.map(Source::File);
         items.extend(source.map(|source| (SnapshotItem::File { name: file.name.into() }, source)));
+    }
+    for (name, file) in store.streams.table.open_files()? {
+        let path = name.get_path(&config.data_directory.join(TABLE_DIRECTORY));
+        let length = file.metadata().map_err(StorageError::from_io(&path))?.len();
+        items.push((SnapshotItem::TableFile(name), Source::TableFile { file, path, length }));
     }
     Ok((store.get_checkpoint().clone(), items))
 }
@@ -207,6 +221,7 @@ fn write_chunk(
         SnapshotItem::File { name } => {
             directory.get_incoming_file_path(directory.config.find_file(name)?.name)
         }
+        SnapshotItem::TableFile(name) => name.get_path(&directory.get_incoming_table_path()),
     };
     let write_bytes = || {
         let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
@@ -216,9 +231,9 @@ fn write_chunk(
     write_bytes().map_err(StorageError::from_io(&path))
 }
 
-/// Syncs the incoming directory, and checks each segment's checksums and each log's end.
+/// Syncs the incoming directory, and checks each file's checksums and each log's end.
 fn verify_incoming(directory: &Directory, checkpoint: &Checkpoint) -> Result<(), StorageError> {
-    let open_and_sync = |path: &std::path::Path| {
+    let open_and_sync = |path: &Path| {
         File::open(path).and_then(|file| file.sync_all().map(|()| file)).map_err(StorageError::from_io(path))
     };
     for (name, end) in &checkpoint.log_ends {
@@ -232,6 +247,14 @@ fn verify_incoming(directory: &Directory, checkpoint: &Checkpoint) -> Result<(),
             return Err(StorageError::from_damage(&log_path, format!("it does not end at {end:?}")));
         }
         sync_directory(&log_path).map_err(StorageError::from_io(&log_path))?;
+    }
+    let table_path = directory.get_incoming_table_path();
+    verify_tree(&table_path)?;
+    for name in list_tree_files(&table_path)? {
+        open_and_sync(&name.get_path(&table_path))?;
+    }
+    for path in [table_path.join(TABLES_DIRECTORY), table_path] {
+        sync_directory(&path).map_err(StorageError::from_io(&path))?;
     }
     let files_path = directory.get_incoming_file_path("");
     list_paths(&files_path)?.iter().try_for_each(|path| open_and_sync(path).map(drop))?;

@@ -108,6 +108,7 @@ impl Store {
     }
 
     pub fn install_snapshot(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+        self.streams.table.close()?;
         self.directory.install_incoming(&checkpoint)?;
         *self = Self::open(self.directory.clone(), checkpoint)?;
         Ok(())

@@ -18,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::watch;
-use vireo_runtime::{LogError, LogReader};
+use vireo_runtime::{LogError, LogReader, Rows, TABLE_DIRECTORY};
 
 use crate::{proxy::relay_connections, replica::*};
 
@@ -230,6 +230,17 @@ impl Cluster {
         message
     }
 
+    /// Waits until the replica's process has reported, and returns its message if it refuses to run within `timeout`.
+    pub fn find_refusal(&mut self, index: usize, timeout: Duration) -> Option<String> {
+        self.expects_failure = true;
+        self.wait_for("a report or a refusal", |view| {
+            (view.reports[index].is_some() || view.failures[index].is_some()).then_some(())
+        });
+        let message = self.poll_view(timeout, |view| view.failures[index].take());
+        self.expects_failure = false;
+        message
+    }
+
     pub fn set_paused(&mut self, index: usize, is_paused: bool) {
         self.send_signal(index, if is_paused { Signal::STOP } else { Signal::CONT });
         self.is_paused[index] = is_paused;
@@ -430,11 +441,17 @@ impl Cluster {
         self.wait_until_converged();
         let leader = self.wait_for_leader();
         list_peers(leader).into_iter().chain([leader]).for_each(|index| self.stop_replica(index));
+        // The records that a test writes into a directory itself have no rows.
+        let session_ids = BTreeSet::from_iter(self.view.lock().sessions.iter().map(|session| session.id));
+        let (session_records, mut expected_rows) =
+            (records.iter().filter(|record| session_ids.contains(&record.0)), Rows::new());
+        expected_rows.extend(session_records.filter_map(|record| create_rows(*record)).flatten());
         let contents = ALL.map(|index| {
             let directory = self.get_directory(index);
             let [main_log, archive, pruned_log] =
                 [MAIN_LOG, ARCHIVE_LOG, PRUNED_LOG].map(|name| read_log(&directory.join(name)));
             assert!(main_log == records, "replica {index} has other records");
+            assert!(read_table(directory) == expected_rows, "replica {index} has other rows");
             assert!(BTreeSet::from_iter(&archive).is_superset(&BTreeSet::from_iter(&records)));
             assert!(
                 pruned_log.len() <= 16 && pruned_log.contains(records.last().unwrap()),
@@ -464,6 +481,18 @@ pub fn read_log(directory: &Path) -> Vec<Record> {
     };
     LogReader::default().scan_directory(directory, visit_entry).unwrap();
     records
+}
+
+fn read_table(data_directory: &Path) -> Rows {
+    let settings = vireo_lsm::TreeSettings {
+        cache_bytes: 0,
+        filter_bits_per_key: 10.0,
+        pins_filters: false,
+        max_unmerged_run_count: 4,
+    };
+    let tree = vireo_lsm::Tree::open(&data_directory.join(TABLE_DIRECTORY), &settings).unwrap();
+    let rows = tree.scan_range(vec![0]..=vec![u8::MAX; 17]).map(Result::unwrap);
+    rows.map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
 }
 
 /// Returns the content of every file below `directory`, by relative path.

@@ -130,7 +130,10 @@ fn name_a_wrong_peer_and_convert_nothing() {
     // The process at the address of replica 2 has another node key, and then the index of another replica.
     for (secret_byte, replica_index) in [(2, 2), (1, 1)] {
         (cluster.options[2].secret_byte, cluster.options[2].replica_index) = (secret_byte, replica_index);
-        cluster.start_replicas(&ALL);
+        // It is refused if it starts after the replica whose index it has.
+        cluster.start_replicas(&[2]);
+        cluster.wait_for_report(2, |report| report.obstacle.is_some());
+        cluster.start_replicas(&[0, 1]);
         let expected = format!("replica 2 does not answer at {}", cluster.options[0].replica_addresses[2]);
         cluster.wait_for_report(0, |report| {
             report.obstacle.as_ref().is_some_and(|text| text.contains(&expected))

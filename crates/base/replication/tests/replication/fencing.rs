@@ -119,6 +119,18 @@ fn report_a_takeover_only_if_no_commit_can_be_lost() {
 }
 
 #[test]
+fn replace_a_killed_leader_before_the_election_timeout() {
+    const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
+    let mut cluster = Cluster::start_with(|options| options.election_timeout = ELECTION_TIMEOUT);
+    let leader = cluster.write_records(1, 0);
+
+    cluster.kill_replicas(&[leader]);
+
+    // The lease is twice `ELECTION_TIMEOUT`, and openraft's own timer adds at least 4/3 of it.
+    assert!(cluster.find_leader(&list_peers(leader), ELECTION_TIMEOUT * 13 / 4).is_some());
+}
+
+#[test]
 fn transfer_the_leadership_at_a_clean_stop() {
     let mut cluster = Cluster::start_with(|options| options.election_timeout = Duration::from_secs(1));
     let record_count = cluster.check_records().len();
@@ -135,4 +147,26 @@ fn transfer_the_leadership_at_a_clean_stop() {
     });
     cluster.set_connected(first, second, true);
     assert_eq!(cluster.check_records().len(), record_count + 50);
+}
+
+#[test]
+fn give_a_restarted_replica_the_cache_of_earlier_sessions() {
+    let (mut cluster, mut restarted_indexes) = (Cluster::start(), Vec::new());
+    // Nothing reports that a peer has received a chunk, so a slow machine needs more rounds.
+    let has_earlier_chunks = (0..20).any(|_| {
+        let (leader, session) = cluster.wait_for_session();
+        // Since its restart, at most this many sessions have begun in rounds of this test.
+        let later_count = restarted_indexes.iter().rev().position(|index| *index == leader);
+        if later_count.is_some_and(|later_count| session.chunk_count > later_count + 1) {
+            return true;
+        }
+        std::thread::sleep(Duration::from_millis(500));
+        cluster.kill_replicas(&[leader]);
+        cluster.start_replicas(&[leader]);
+        cluster.write_records(1, 0);
+        cluster.wait_until_converged();
+        restarted_indexes.push(leader);
+        false
+    });
+    assert!(has_earlier_chunks);
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use crate::{
-    cluster::{ALL, Cluster, OBSERVATION_PERIOD, list_peers, read_log},
+    cluster::{ALL, Cluster, OBSERVATION_PERIOD, list_peers, read_files, read_log},
     replica::MAIN_LOG,
 };
 
@@ -81,6 +81,24 @@ fn need_both_peers_again_after_a_promotion() {
 }
 
 #[test]
+#[should_panic(expected = "the two running replicas have elected no leader")]
+fn elect_a_leader_with_a_demoted_replica_after_the_loss_of_a_voter() {
+    let mut cluster = start_cluster();
+    let leader = cluster.write_records(20, 0);
+    let [demoted_index, voter] = list_peers(leader);
+    cluster.set_isolated(demoted_index, true);
+    wait_for_voters(&cluster, &[leader, voter]);
+
+    cluster.kill_replicas(&[leader]);
+    cluster.set_isolated(demoted_index, false);
+
+    assert!(
+        cluster.find_leader(&[demoted_index, voter], OBSERVATION_PERIOD).is_some(),
+        "the two running replicas have elected no leader"
+    );
+}
+
+#[test]
 fn start_alone_with_every_entry_of_the_raft_log() {
     let mut cluster = start_cluster();
     let leader = cluster.write_records(20, 0);
@@ -111,8 +129,10 @@ fn move_the_data_of_running_peers_aside_after_a_start_alone_on_an_older_disk() {
     let superseded_records = cluster.check_records();
     cluster.wait_until_converged();
     cluster.restore_disk(0, &older_disk);
-    cluster.set_connected(0, 2, false);
+    cluster.set_isolated(0, true);
     cluster.start_alone(0);
+    cluster.wait_for_report(0, |report| report.session.is_some());
+    cluster.set_connected(0, 1, true);
     wait_for_voters(&cluster, &[0, 1]);
     cluster.set_connected(0, 2, true);
     wait_for_voters(&cluster, &ALL);
@@ -130,4 +150,76 @@ fn move_the_data_of_running_peers_aside_after_a_start_alone_on_an_older_disk() {
         assert_eq!(read_log(&path.join(MAIN_LOG)), superseded_records);
     }
     cluster.check_disks();
+}
+
+#[test]
+fn refuse_a_start_alone_beside_a_running_peer_or_on_an_empty_disk() {
+    let mut cluster = start_cluster();
+    let older_disk = cluster.save_disk_in_restart(0);
+    cluster.kill_replicas(&[0]);
+    cluster.write_records(20, 0);
+    cluster.restore_disk(0, &older_disk);
+    cluster.set_connected(0, 1, false);
+    let files = read_files(cluster.get_directory(0));
+
+    cluster.start_alone(0);
+    let message = cluster.wait_for_refusal(0);
+    assert!(message.contains("replica 2 runs at"), "{message}");
+    assert!(read_files(cluster.get_directory(0)) == files);
+
+    cluster.wipe_disk(0);
+    cluster.set_isolated(0, true);
+    cluster.start_alone(0);
+    let message = cluster.wait_for_refusal(0);
+    assert!(message.contains("has no data"), "{message}");
+
+    cluster.set_isolated(0, false);
+    cluster.start_replicas(&[0]);
+    wait_for_voters(&cluster, &ALL);
+    cluster.check_disks();
+}
+
+#[test]
+fn refuse_a_second_process_with_the_index_of_a_running_replica() {
+    let mut cluster = Cluster::start();
+    let index = list_peers(cluster.wait_for_leader())[0];
+    assert!(!cluster.probe_replica(index).is_recovering);
+    // It has its own listener and an empty directory, and dials the peers of `cluster`.
+    let mut duplicate = Cluster::new();
+    duplicate.options[index].replica_addresses = cluster.options[index].replica_addresses.clone();
+
+    duplicate.start_replicas(&[index]);
+
+    let message = duplicate.find_refusal(index, OBSERVATION_PERIOD);
+    assert!(
+        message.is_some(),
+        "a second process runs with replica_index {index}: {:?}",
+        duplicate.probe_replica(index)
+    );
+    assert!(message.is_some_and(|message| message.contains(&format!("replica {index} already runs"))));
+    cluster.check_disks();
+}
+
+#[test]
+fn stop_a_replica_whose_replacement_runs_at_another_address() {
+    let mut cluster = Cluster::start();
+    let index = cluster.write_records(20, 0);
+    let mut replacement = Cluster::new();
+    for peer_index in list_peers(index) {
+        let address = cluster.options[index].replica_addresses[peer_index].clone();
+        replacement.options[index].replica_addresses[peer_index] = address;
+    }
+
+    replacement.start_replicas(&[index]);
+
+    let message = cluster.wait_for_refusal(index);
+    assert!(
+        message.contains(&format!("a later process has started with replica_index {index}")),
+        "{message}"
+    );
+    replacement.wait_until_recovered();
+    // The replacement may be elected, and only `cluster` records acknowledgements.
+    replacement.stop_replica(index);
+    cluster.write_records(5, 0);
+    cluster.check_records();
 }

@@ -18,7 +18,7 @@ use vireo_replication::{
     FileSpec, GroupConfig, LogSpec, LogWriter, ReplicaState, Retention, Session, StartKind, StartMode,
     Storage, StorageConfig, StorageError,
 };
-use vireo_runtime::LogCommand;
+use vireo_runtime::{LogCommand, Rows};
 
 pub const OPTIONS_VARIABLE: &str = "VIREO_TEST_REPLICA";
 pub const EVENT_PREFIX: &str = "event: ";
@@ -80,6 +80,8 @@ pub struct SessionReport {
     pub id: u64,
     pub holder_id: u64,
     pub is_takeover: bool,
+    /// The chunks in the cache, to which each session adds one.
+    pub chunk_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +143,12 @@ pub fn decode_record(mut bytes: &[u8]) -> Record {
     record
 }
 
+/// Returns the rows that follow the append of `record`: one of its own, and one that each later put replaces.
+pub fn create_rows(record: Record) -> Option<Rows> {
+    let bytes = encode_record(record, 0);
+    record.1.is_multiple_of(256).then(|| Rows::from([(bytes.clone(), vec![1]), (vec![0], bytes)]))
+}
+
 fn send_event(event: &Event) {
     println!("\n{EVENT_PREFIX}{}", serde_json::to_string(event).unwrap());
 }
@@ -150,6 +158,7 @@ struct Writer {
     logs: [LogWriter<Record>; 3],
     next_record: Record,
     next_retention_key: u64,
+    chunk_count: usize,
 }
 
 impl Writer {
@@ -161,7 +170,11 @@ impl Writer {
             .map(|name| session.open_writer(name, completions.clone()).unwrap());
         let next_retention_key =
             session.read_log(PRUNED_LOG).await?.last().map_or(0, |entry| entry.retention_key + 1);
-        let writer = Self { session, logs, next_record: (rand::random(), 0), next_retention_key };
+        let cache = session.get_cache().unwrap();
+        cache.append_chunk(&[0], 0, 0);
+        let chunk_count = cache.list_chunks().len();
+        let writer =
+            Self { session, logs, next_record: (rand::random(), 0), next_retention_key, chunk_count };
         send_event(&Event::Started(writer.describe_session()));
         writer.session.mark_active();
         Ok(writer)
@@ -172,6 +185,7 @@ impl Writer {
             id: self.next_record.0,
             holder_id: self.session.get_holder_id(),
             is_takeover: self.session.get_start_kind() == StartKind::Takeover,
+            chunk_count: self.chunk_count,
         }
     }
 
@@ -193,7 +207,9 @@ impl Writer {
         if record.1 % 64 == 0 {
             self.session.write_file(FILE_NAME, encode_record(record, 0), || {})?;
         }
-        main_log.send_commands([create_append(padding_bytes, Some(record))])
+        let put =
+            create_rows(record).map(|rows| LogCommand::PutRows { rows: rows.into(), on_stored: record });
+        main_log.send_commands([create_append(padding_bytes, Some(record))].into_iter().chain(put))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tokio::sync::{mpsc, oneshot};
 use vireo_replication::{MAX_WRITE_BYTES, ReplicaState, StartKind, Storage, StorageError};
-use vireo_runtime::{Log, LogCommand};
+use vireo_runtime::{Log, LogCommand, Rows};
 
 use crate::replica::{ARCHIVE_LOG, FILE_NAME, MAIN_LOG, PRUNED_LOG, create_single_config};
 
@@ -46,7 +46,39 @@ async fn write_plain_logs_and_files_without_a_raft_directory() {
     let list_first_bytes =
         |name| Vec::from_iter(Log::open(directory.path().join(name)).unwrap().1.map(|entry| entry[0]));
     assert_eq!([MAIN_LOG, ARCHIVE_LOG, PRUNED_LOG].map(list_first_bytes), [vec![1, 2], vec![3], vec![2, 3]]);
-    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 4);
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 5);
+}
+
+#[tokio::test]
+async fn read_the_latest_value_of_each_row_during_merges_and_after_a_restart() {
+    let (directory, mut expected) = (tempfile::tempdir().unwrap(), Rows::new());
+    for start_index in 0..3u32 {
+        let storage = Storage::start(create_single_config(directory.path())).unwrap();
+        let session = storage.wait_for_session().await.unwrap();
+        let (table, (sender, mut completions)) =
+            (session.open_table().await.unwrap(), mpsc::unbounded_channel());
+        let writer = session.open_writer(MAIN_LOG, sender).unwrap();
+        for batch_index in start_index * 7..(start_index + 1) * 7 {
+            assert!(table.list_rows(vec![0]..=vec![u8::MAX; 2], usize::MAX) == expected);
+            let create_row = |index: u32| {
+                (
+                    (index * (2 * batch_index + 1)).to_le_bytes()[..2].to_vec(),
+                    batch_index.to_le_bytes().to_vec(),
+                )
+            };
+            let rows = Rows::from_iter((0..3_000).map(create_row));
+            expected.extend(rows.clone());
+            writer
+                .send_commands([LogCommand::PutRows { rows: rows.into(), on_stored: batch_index }])
+                .unwrap();
+            assert_eq!(completions.recv().await, Some(batch_index));
+            assert!(
+                expected.iter().step_by(7).all(|(key, value)| table.get_value(key).as_ref() == Some(value))
+            );
+        }
+        assert_eq!(table.get_value(&[1, 2, 3]), None);
+        storage.stop().unwrap();
+    }
 }
 
 #[tokio::test]

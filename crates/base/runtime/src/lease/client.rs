@@ -16,7 +16,7 @@ use vireo_protocol::{
 };
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
-use super::{LEASE_DURATION, LeaseRequest, LeaseResponse};
+use super::{LEASE_DURATION, LeaseHolder, LeaseRequest, LeaseResponse, derive_token};
 use crate::{LeaseRequirement, Role};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -56,6 +56,7 @@ impl LeaseState {
 /// The driver's side of a lease.
 pub(crate) struct Lease {
     is_needed: bool,
+    holder: LeaseHolder,
     state: watch::Receiver<LeaseState>,
     /// `None` until the configuration changes.
     configuration: watch::Sender<Option<Arc<Configuration>>>,
@@ -68,6 +69,7 @@ impl Lease {
     /// Also returns the future that holds the lease if `role` needs one. It fails if another process keeps the lease.
     pub fn new(
         role: Role,
+        holder: LeaseHolder,
         secret: Secret,
         node_endpoint: Endpoint,
         addresses: AddressBook,
@@ -79,9 +81,12 @@ impl Lease {
         let get_configuration =
             move || configuration_receiver.borrow().clone().unwrap_or(first_configuration.clone());
         let (node_events, event_receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let lease =
+            Self { is_needed, holder: holder.clone(), state, configuration, node_events, held_height: None };
         let task = async move {
             if is_needed {
                 hold_lease(
+                    holder,
                     secret,
                     (node_endpoint, event_receiver),
                     addresses,
@@ -93,7 +98,11 @@ impl Lease {
                 Ok(())
             }
         };
-        (Self { is_needed, state, configuration, node_events, held_height: None }, task)
+        (lease, task)
+    }
+
+    pub fn get_holder(&self) -> &LeaseHolder {
+        &self.holder
     }
 
     /// Waits while another process may hold the lease. A node that reaches no quorum runs, so that its kill switches
@@ -154,6 +163,7 @@ impl Lease {
 }
 
 async fn hold_lease(
+    holder: LeaseHolder,
     secret: Secret,
     (node_endpoint, mut node_events): (Endpoint, mpsc::Receiver<TransportEvent>),
     addresses: AddressBook,
@@ -162,18 +172,26 @@ async fn hold_lease(
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::generate(&mut rand::rng())) };
     let (endpoint, mut events) = Endpoint::start(config).await?;
-    let (mut states, holder_id) = (HashMap::<PublicKey, NodeState>::new(), rand::random());
-    let (started_at, mut interval, mut has_held_lease) = (Instant::now(), RETRY_INTERVAL, false);
+    let (mut states, holder_id) = (HashMap::<PublicKey, NodeState>::new(), holder.id);
+    let (started_at, mut interval, mut has_held_lease) = (Instant::now(), RETRY_INTERVAL, holder.is_takeover);
     loop {
+        // A deposed replica would take the lease and the node's connections from its successor.
+        holder.wait_until_unfenced().await;
         let (configuration, sent_at) = (get_configuration(), Instant::now());
         endpoint.add_changed_peers(&configuration);
         for node in configuration.settlement_nodes {
-            let (token, sent_ms) =
-                (secret.derive_digest("vireo/lease", &node), (sent_at - started_at).as_millis() as u64);
+            let (token, sent_ms) = (derive_token(&secret, &node), (sent_at - started_at).as_millis() as u64);
             let create_request = |is_shared_key| {
                 Envelope::new(
                     node,
-                    &LeaseRequest { token, holder_id, is_shared_key, has_held_lease, sent_ms },
+                    &LeaseRequest {
+                        token,
+                        holder_id,
+                        is_shared_key,
+                        has_held_lease,
+                        sent_ms,
+                        is_query: false,
+                    },
                 )
             };
             // A flood of unknown keys can displace `endpoint`, but not the node's own connections.
@@ -266,7 +284,14 @@ mod tests {
             let states = std::array::from_fn(|index| (index < grant_count).then_some(grant));
             let state = watch::channel(LeaseState::new(true, has_held_lease, states)).1;
             let (configuration, node_events) = (watch::channel(None).0, mpsc::channel(1).0);
-            let mut lease = Lease { is_needed: true, state, configuration, node_events, held_height: None };
+            let mut lease = Lease {
+                is_needed: true,
+                holder: LeaseHolder::generate(),
+                state,
+                configuration,
+                node_events,
+                held_height: None,
+            };
             let create_envelope = |kind: u8| Envelope {
                 peer: PublicKey([0; 32]),
                 channel: Channel::ToVenue,
@@ -301,7 +326,14 @@ mod tests {
             ));
         };
         let (configuration, node_events) = (watch::channel(None).0, mpsc::channel(1).0);
-        let mut lease = Lease { is_needed: true, state, configuration, node_events, held_height: None };
+        let mut lease = Lease {
+            is_needed: true,
+            holder: LeaseHolder::generate(),
+            state,
+            configuration,
+            node_events,
+            held_height: None,
+        };
         let body = ChallengeBatch { challenger: nodes[0], claims: Vec::new(), expiry_ms: 0 };
         let signature = SigningKey::from_secret(&Secret::from_bytes([1; 32])).sign(&Default::default());
         let request = LedgerRequest::Submit(EncodedSubmission::new(&Submission::Challenges(Signed {

@@ -74,8 +74,12 @@ impl LeaseTable {
     pub fn handle_event(&mut self, event: &TransportEvent) -> Option<Envelope> {
         match event {
             TransportEvent::Message(request) => {
-                let LeaseRequest { token, holder_id, is_shared_key, has_held_lease, sent_ms } =
+                let LeaseRequest { token, holder_id, is_shared_key, has_held_lease, sent_ms, is_query } =
                     request.decode().ok()?;
+                if is_query {
+                    let is_granted = self.is_free(Instant::now(), &token);
+                    return Some(Envelope::new(request.peer, &LeaseResponse { is_granted, sent_ms }));
+                }
                 // The lease moves to the connection that no second process can close.
                 if let Some(&(peer, id, _)) = self.holders.get(&token)
                     && id == holder_id
@@ -98,6 +102,10 @@ impl LeaseTable {
             TransportEvent::Connected(_) => {}
         }
         None
+    }
+
+    fn is_free(&self, now: Instant, token: &Digest) -> bool {
+        self.holders.get(token).is_none_or(|(.., expires_at)| *expires_at <= now)
     }
 
     fn is_replaced(&self, token: &Digest, holder_id: u64) -> bool {
@@ -129,7 +137,7 @@ impl LeaseTable {
             return true;
         }
         self.release_lease(&peer);
-        let is_granted = self.holders.get(&token).is_none_or(|(.., expires_at)| *expires_at <= now);
+        let is_granted = self.is_free(now, &token);
         if is_granted {
             if let Some((expired_holder, ..)) =
                 self.holders.insert(token, (peer, holder_id, now + LEASE_DURATION))
@@ -159,7 +167,14 @@ mod tests {
             // The node restarts before each request.
             let mut table = LeaseTable::open(&directory.path().join("lease-holders")).unwrap();
             let (peer, token, holder_id) = (PublicKey([holder; 32]), Digest([7; 32]), holder.into());
-            let request = LeaseRequest { token, holder_id, is_shared_key: false, has_held_lease, sent_ms: 0 };
+            let request = LeaseRequest {
+                token,
+                holder_id,
+                is_shared_key: false,
+                has_held_lease,
+                sent_ms: 0,
+                is_query: false,
+            };
             let response = table.handle_event(&TransportEvent::Message(Envelope::new(peer, &request)));
             table.handle_event(&TransportEvent::Disconnected(peer));
             response.unwrap().decode::<LeaseResponse>().unwrap().is_granted
@@ -169,6 +184,23 @@ mod tests {
         assert!(hold_lease(2, true));
         assert!(!hold_lease(1, true));
         assert!(hold_lease(2, true) && hold_lease(3, false));
+    }
+
+    #[test]
+    fn answer_a_query_without_granting_the_lease() {
+        let (mut table, token) = (LeaseTable::default(), Digest([7; 32]));
+        let is_free = |table: &mut LeaseTable| {
+            let query = Envelope::new(PublicKey([2; 32]), &LeaseRequest::create_query(token));
+            table
+                .handle_event(&TransportEvent::Message(query))
+                .unwrap()
+                .decode::<LeaseResponse>()
+                .unwrap()
+                .is_granted
+        };
+
+        assert!(is_free(&mut table) && table.grant_lease(Instant::now(), PublicKey([1; 32]), 1, token));
+        assert!(!is_free(&mut table));
     }
 
     #[test]

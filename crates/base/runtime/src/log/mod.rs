@@ -4,6 +4,7 @@
 //! any other damage as an error. After an error from a method that writes, the process must stop.
 
 mod segment;
+mod spares;
 
 use std::{
     collections::BTreeMap,
@@ -16,20 +17,24 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 
-use self::segment::{SEGMENT_HEADER_BYTES, Segment};
+use self::{
+    segment::{SEGMENT_HEADER_BYTES, Segment},
+    spares::Spares,
+};
 use crate::files::{create_private_directory, sync_directory};
 
 pub const MAX_ENTRY_BYTES: usize = 256 << 20;
 /// The write buffer is flushed at this size.
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
-/// Zeros written ahead of small flushes. Overwriting them changes no file metadata, so a sync is cheaper: see
-/// `journal/log.md`. Larger flushes amortize that cost, and would only write everything twice.
+/// Zeros written ahead of small syncs. Overwriting them changes no file metadata, so a sync is faster: see
+/// `journal/log.md`.
 const PADDING_BYTES: usize = 256 << 10;
 /// Padding is written a page at a time. Linux caches a larger write in one folio, which every later flush dirties whole.
 const PAGE_BYTES: usize = 4 << 10;
-const MAX_PADDED_FLUSH_BYTES: usize = PADDING_BYTES / 8;
-/// Padding follows only this many consecutive small flushes, since the next large flush would use it up.
-const MIN_SMALL_FLUSH_COUNT: usize = 8;
+/// Padding writes everything twice, which above this size costs the disk more than the metadata does.
+const MAX_PADDED_SYNC_BYTES: u64 = 8 << 10;
+/// Padding follows only this many consecutive small syncs, since the next large one would use it up.
+const MIN_SMALL_SYNC_COUNT: usize = 8;
 const SEGMENT_SUFFIX: &str = ".segment";
 
 pub type RecoveredEntries = std::vec::IntoIter<Vec<u8>>;
@@ -106,6 +111,18 @@ impl LogReader {
         &self,
         directory: &Path,
         first_position: Option<LogPosition>,
+        visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.scan_from_key(directory, first_position, 0, visit_entry)
+    }
+
+    /// Like [`Self::scan_from`], and skips most entries whose retention keys are below `min_key`. It finds them by binary
+    /// search, so it can skip others too where the keys do not ascend.
+    pub fn scan_from_key<E: From<LogError>>(
+        &self,
+        directory: &Path,
+        first_position: Option<LogPosition>,
+        min_key: u64,
         mut visit_entry: impl FnMut(LogEntry) -> Result<(), E>,
     ) -> Result<(), E> {
         let indexes = list_segment_indexes(directory).map_err(LogError::from_io(directory))?;
@@ -114,10 +131,14 @@ impl LogReader {
         {
             let segment = Arc::new(Segment::open(&get_segment_path(directory, index), false)?);
             self.segments.write().insert(index, segment.clone());
-            segment.scan_records(Some(&index) == indexes.last(), |offset, retention_key, bytes| {
-                let position = LogPosition { segment_index: index, offset: offset as u32 };
-                visit_entry(LogEntry { position, retention_key, bytes })
-            })?;
+            segment.scan_from_key(
+                min_key,
+                Some(&index) == indexes.last(),
+                |offset, retention_key, bytes| {
+                    let position = LogPosition { segment_index: index, offset: offset as u32 };
+                    visit_entry(LogEntry { position, retention_key, bytes })
+                },
+            )?;
         }
         Ok(())
     }
@@ -152,7 +173,7 @@ struct ActiveSegment {
     max_retention_key: u64,
     written_length: u64,
     synced_length: u64,
-    /// Includes the padding.
+    /// Includes the padding, or the old records of a recycled file.
     file_length: u64,
 }
 
@@ -178,8 +199,10 @@ pub struct Log {
     sealed_segments: BTreeMap<u32, u64>,
     active: ActiveSegment,
     buffer: Vec<u8>,
-    /// The number of flushes since the last one above [`MAX_PADDED_FLUSH_BYTES`].
-    small_flush_count: usize,
+    /// The number of syncs since the last one above [`MAX_PADDED_SYNC_BYTES`].
+    small_sync_count: usize,
+    /// `None` unless [`Self::recycle_segments`] has been called.
+    spares: Option<Spares>,
 }
 
 impl Log {
@@ -244,7 +267,7 @@ impl Log {
                 sealed_segments.insert(index, max_retention_key);
             }
         }
-        let active = active.map_or_else(|| create_active_segment(&directory, &reader, 0), Ok)?;
+        let active = active.map_or_else(|| create_active_segment(&directory, &reader, 0, None), Ok)?;
         let segment_bytes = options.segment_bytes;
         Ok(Self {
             directory,
@@ -253,8 +276,16 @@ impl Log {
             sealed_segments,
             active,
             buffer: Vec::new(),
-            small_flush_count: MIN_SMALL_FLUSH_COUNT,
+            small_sync_count: MIN_SMALL_SYNC_COUNT,
+            spares: None,
         })
+    }
+
+    /// Makes later segments overwrite the files of pruned ones, which is faster than appending. Use it only for a log
+    /// that no other process reads while it is open, as a backup would.
+    pub fn recycle_segments(mut self) -> Result<Self, LogError> {
+        self.spares = Some(Spares::open(&self.directory, self.segment_bytes)?);
+        Ok(self)
     }
 
     /// Durably deletes the entries from `end` on in `directory`, whose log must not be open. `end` is an earlier result of
@@ -319,18 +350,6 @@ impl Log {
     pub fn flush(&mut self) -> Result<(), LogError> {
         let ActiveSegment { segment, written_length, file_length, .. } = &mut self.active;
         let end_offset = *written_length + self.buffer.len() as u64;
-        self.small_flush_count =
-            if self.buffer.len() > MAX_PADDED_FLUSH_BYTES { 0 } else { self.small_flush_count + 1 };
-        if end_offset > *file_length && self.small_flush_count >= MIN_SMALL_FLUSH_COUNT {
-            let start_offset = end_offset.next_multiple_of(PAGE_BYTES as u64);
-            *file_length = start_offset + PADDING_BYTES as u64;
-            for offset in (start_offset..*file_length).step_by(PAGE_BYTES) {
-                segment
-                    .file
-                    .write_all_at(&[0; PAGE_BYTES], offset)
-                    .map_err(LogError::from_io(&segment.path))?;
-            }
-        }
         segment.file.write_all_at(&self.buffer, *written_length).map_err(LogError::from_io(&segment.path))?;
         *file_length = (*file_length).max(end_offset);
         *written_length = end_offset;
@@ -342,8 +361,18 @@ impl Log {
     /// Makes every appended entry durable.
     pub fn sync(&mut self) -> Result<(), LogError> {
         self.flush()?;
-        let ActiveSegment { segment, written_length, synced_length, .. } = &mut self.active;
+        let ActiveSegment { segment, written_length, synced_length, file_length, .. } = &mut self.active;
         if synced_length < written_length {
+            let is_small = *written_length - *synced_length <= MAX_PADDED_SYNC_BYTES;
+            self.small_sync_count = if is_small { self.small_sync_count + 1 } else { 0 };
+            if written_length == file_length && self.small_sync_count >= MIN_SMALL_SYNC_COUNT {
+                let start_offset = written_length.next_multiple_of(PAGE_BYTES as u64);
+                *file_length = start_offset + PADDING_BYTES as u64;
+                for offset in (start_offset..*file_length).step_by(PAGE_BYTES) {
+                    (segment.file.write_all_at(&[0; PAGE_BYTES], offset))
+                        .map_err(LogError::from_io(&segment.path))?;
+                }
+            }
             crate::monitor::process::measure_sync(|| {
                 if let Some(delay) = crate::reserve_sync_delay() {
                     std::thread::sleep(delay);
@@ -362,9 +391,15 @@ impl Log {
         let obsolete_segments: Vec<_> = self.sealed_segments.extract_if(.., is_obsolete).collect();
         for (index, _) in obsolete_segments {
             self.sync()?;
-            self.reader.segments.write().remove(&index);
-            let path = get_segment_path(&self.directory, index);
-            fs::remove_file(&path).map_err(LogError::from_io(&path))?;
+            // A segment that a reader or a view still holds must keep its bytes.
+            let unshared_segment = self.reader.segments.write().remove(&index).and_then(Arc::into_inner);
+            match (&mut self.spares, unshared_segment) {
+                (Some(spares), Some(segment)) => spares.add_segment(index, segment)?,
+                _ => {
+                    let path = get_segment_path(&self.directory, index);
+                    fs::remove_file(&path).map_err(LogError::from_io(&path))?;
+                }
+            }
         }
         Ok(())
     }
@@ -403,7 +438,12 @@ impl Log {
         self.flush()?;
         self.active.segment.truncate_and_sync(self.active.written_length)?;
         self.sealed_segments.insert(self.active.index, self.active.max_retention_key);
-        self.active = create_active_segment(&self.directory, &self.reader, self.active.index + 1)?;
+        self.active = create_active_segment(
+            &self.directory,
+            &self.reader,
+            self.active.index + 1,
+            self.spares.as_mut(),
+        )?;
         Ok(())
     }
 }
@@ -436,12 +476,23 @@ pub fn check_segments(
     directory: &Path,
     read_generation: impl Fn(&[u8]) -> anyhow::Result<EntryGeneration>,
 ) -> anyhow::Result<()> {
-    if !directory.exists() {
-        return Ok(());
+    let mut generations = Vec::new();
+    if directory.exists() {
+        LogReader::default().scan_directory(directory, |entry| {
+            read_generation(&entry.bytes).map(|generation| generations.push((entry.position, generation)))
+        })?;
     }
+    check_entries(directory, generations.into_iter().map(Ok))
+}
+
+/// Like [`check_segments`], given the position and the generation of each entry of the log.
+pub fn check_entries(
+    directory: &Path,
+    entries: impl IntoIterator<Item = anyhow::Result<(LogPosition, EntryGeneration)>>,
+) -> anyhow::Result<()> {
     let (mut next_index, mut first_needed_generation, mut last_gap) = (0, 0, None);
-    LogReader::default().scan_directory(directory, |LogEntry { position, bytes, .. }| {
-        let entry = read_generation(&bytes)?;
+    for result in entries {
+        let (position, entry) = result?;
         first_needed_generation = entry.first_needed_generation.max(first_needed_generation);
         if position.segment_index > next_index {
             // Without a predecessor, a pruned log can start with the first entry of a generation.
@@ -449,8 +500,7 @@ pub fn check_segments(
             last_gap = Some((position.segment_index - 1, entry.generation - u64::from(may_be_first)));
         }
         next_index = position.segment_index + 1;
-        anyhow::Ok(())
-    })?;
+    }
     if let Some((index, generation)) = last_gap {
         anyhow::ensure!(
             generation < first_needed_generation,
@@ -475,10 +525,14 @@ fn create_active_segment(
     directory: &Path,
     reader: &LogReader,
     index: u32,
+    spares: Option<&mut Spares>,
 ) -> Result<ActiveSegment, LogError> {
-    let segment = Arc::new(Segment::create(get_segment_path(directory, index))?);
+    let path = get_segment_path(directory, index);
+    let recycled_segment = spares.map(|spares| spares.take_segment(&path)).transpose()?.flatten();
+    let segment = Arc::new(recycled_segment.map_or_else(|| Segment::create(path), Ok)?);
     reader.segments.write().insert(index, segment.clone());
-    Ok(ActiveSegment::new(index, segment, 0, SEGMENT_HEADER_BYTES))
+    let file_length = segment.get_file_length()?;
+    Ok(ActiveSegment { file_length, ..ActiveSegment::new(index, segment, 0, SEGMENT_HEADER_BYTES) })
 }
 
 pub fn get_segment_path(directory: &Path, index: u32) -> PathBuf {

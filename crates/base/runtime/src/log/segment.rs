@@ -6,7 +6,7 @@
 //!          entry
 //! ```
 //!
-//! The last segment may end in zeros, which are not a valid record.
+//! The last segment may end in zeros or in the records of a recycled file, neither of which are valid records.
 //!
 //! Unsynced writes can reach the disk in any order, so a valid record after an invalid one does not show by itself
 //! that confirmed data is damaged. Each header therefore states how much of the segment was synced when it was
@@ -26,6 +26,8 @@ const MAGIC: &[u8; 8] = b"vireolog";
 const VERSION: u32 = 1;
 pub(super) const SEGMENT_HEADER_BYTES: u64 = 20;
 const RECORD_HEADER_BYTES: usize = 28;
+/// A binary search goes left if this many bytes hold no header.
+const PROBE_BYTES: usize = 128 << 10;
 const SCAN_BUFFER_BYTES: usize = 256 << 10;
 
 struct RecordHeader {
@@ -47,6 +49,13 @@ impl Segment {
         let file =
             write_atomically(&path, &encode_segment_header(salt), 0o600).map_err(LogError::from_io(&path))?;
         Ok(Self { path, file, salt })
+    }
+
+    /// Durably invalidates every record: under another salt, the same header has another checksum.
+    pub(super) fn replace_salt(self) -> Result<(), LogError> {
+        let header = encode_segment_header(self.salt ^ rand::random_range(1..=u32::MAX));
+        (self.file.write_all_at(&header, 0).and_then(|()| self.file.sync_data()))
+            .map_err(LogError::from_io(&self.path))
     }
 
     pub(super) fn open(path: &Path, is_writable: bool) -> Result<Self, LogError> {
@@ -139,9 +148,39 @@ impl Segment {
     pub(super) fn scan_records<E: From<LogError>>(
         &self,
         is_last: bool,
+        visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        self.scan_from_key(0, is_last, visit_record)
+    }
+
+    /// Like [`Self::scan_records`], from one of the last records whose retention keys are below `min_key`.
+    pub(super) fn scan_from_key<E: From<LogError>>(
+        &self,
+        min_key: u64,
+        is_last: bool,
         mut visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
     ) -> Result<u64, E> {
-        self.scan_headers(is_last, |offset, header, entry| visit_record(offset, header.retention_key, entry))
+        let offset = if min_key == 0 { SEGMENT_HEADER_BYTES } else { self.find_offset(min_key)? };
+        self.scan_headers(offset, is_last, |offset, header, entry| {
+            visit_record(offset, header.retention_key, entry)
+        })
+    }
+
+    /// Each probe finds the next header by its checksum.
+    fn find_offset(&self, min_key: u64) -> Result<u64, LogError> {
+        let (mut low, mut high) = (SEGMENT_HEADER_BYTES, self.get_file_length()?);
+        let mut bytes = vec![0; PROBE_BYTES];
+        while high.saturating_sub(low) > 2 * PROBE_BYTES as u64 {
+            let middle = low.midpoint(high);
+            let byte_count = self.file.read_at(&mut bytes, middle).map_err(LogError::from_io(&self.path))?;
+            let record = std::iter::zip(middle.., bytes[..byte_count].windows(RECORD_HEADER_BYTES))
+                .find_map(|(offset, bytes)| Some((offset, self.decode_header(offset, bytes)?)));
+            match record {
+                Some((offset, header)) if header.retention_key < min_key => low = offset,
+                _ => high = middle,
+            }
+        }
+        Ok(low)
     }
 
     /// Like [`Self::scan_records`] for the last segment, and makes exactly the visited records durable.
@@ -154,7 +193,7 @@ impl Segment {
         mut visit_record: impl FnMut(u64, u64, Vec<u8>) -> Result<(), E>,
     ) -> Result<u64, E> {
         let (mut tail, mut tail_offset) = (Vec::new(), SEGMENT_HEADER_BYTES);
-        let length = self.scan_headers(true, |offset, header, entry| {
+        let length = self.scan_headers(SEGMENT_HEADER_BYTES, true, |offset, header, entry| {
             tail.drain(..header.synced_length.saturating_sub(tail_offset) as usize);
             tail_offset = tail_offset.max(header.synced_length);
             self.encode_record(&mut tail, offset, header.synced_length, header.retention_key, &entry);
@@ -167,10 +206,10 @@ impl Segment {
 
     fn scan_headers<E: From<LogError>>(
         &self,
+        mut offset: u64,
         is_last: bool,
         mut visit_record: impl FnMut(u64, RecordHeader, Vec<u8>) -> Result<(), E>,
     ) -> Result<u64, E> {
-        let mut offset = SEGMENT_HEADER_BYTES;
         let mut reader = BufReader::with_capacity(SCAN_BUFFER_BYTES, self.create_cursor(offset));
         while let Some((header, entry)) = self.read_record(&mut reader, offset)? {
             let record_bytes = (RECORD_HEADER_BYTES + entry.len()) as u64;

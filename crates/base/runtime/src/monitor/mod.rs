@@ -1,12 +1,17 @@
-//! A node's `/metrics`, `/healthz` and `/readyz`.
+//! A node's `/metrics`, `/healthz` and `/readyz`, and a gateway's `/replica`.
 //!
 //! The server has its own thread, so it answers while the node recovers its disk or its event loop is stuck. It
 //! reads nothing until a request arrives.
 
 pub(crate) mod process;
+mod replica;
 mod sources;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Context;
 use axum::{
@@ -23,7 +28,10 @@ use tokio::{
 use vireo_metrics::Report;
 use vireo_protocol::Header;
 
-pub use self::sources::MetricsSource;
+pub use self::{
+    replica::{ReplicaState, ReplicaStatus},
+    sources::MetricsSource,
+};
 use crate::{HttpServer, NodeConfig, SystemClock, WallClock};
 
 /// An event loop that takes longer to answer a probe is not live.
@@ -35,6 +43,8 @@ const CACHE_LIFETIME: Duration = Duration::from_millis(100);
 enum Health {
     /// No event loop runs yet, or that of an epoch has ended and the next has not begun.
     Starting,
+    /// Another replica runs the gateway's event loop.
+    Standby,
     Unresponsive,
     CatchingUp,
     Ready,
@@ -52,6 +62,7 @@ impl Health {
     fn create_response(self, is_passing: bool) -> (StatusCode, &'static str) {
         let text = match self {
             Self::Starting => "starting\n",
+            Self::Standby => "standby\n",
             Self::Unresponsive => "unresponsive\n",
             Self::CatchingUp => "catching-up\n",
             Self::Ready => "ready\n",
@@ -103,12 +114,20 @@ impl<T: Clone> Cache<T> {
 struct Shared {
     data_directory: PathBuf,
     probe_sender: parking_lot::Mutex<Option<mpsc::Sender<Probe>>>,
+    get_replica_status: OnceLock<Box<dyn Fn() -> ReplicaStatus + Send + Sync>>,
     answer: Cache<(Health, Report)>,
     text: Cache<String>,
 }
 
 impl Shared {
+    fn get_replica_status(&self) -> Option<ReplicaStatus> {
+        self.get_replica_status.get().map(|get_status| get_status())
+    }
+
     async fn probe_node(&self) -> (Health, Report) {
+        if self.get_replica_status().is_some_and(|status| status.state == ReplicaState::Standby) {
+            return (Health::Standby, Report::default());
+        }
         let Some(probe_sender) = self.probe_sender.lock().clone() else {
             return (Health::Starting, Report::default());
         };
@@ -130,6 +149,9 @@ impl Shared {
         let (health, mut report) = self.probe_node().await;
         report.add_gauge("vireo_live", "1 unless the event loop is stuck", health.is_live());
         report.add_gauge("vireo_ready", "1 once the node has caught up", health.is_ready());
+        if let Some(status) = self.get_replica_status() {
+            status.report_metrics(&mut report);
+        }
         process::report_metrics(&self.data_directory, &mut report);
         sources::report_metrics(&mut report);
         report.encode_text()
@@ -148,18 +170,25 @@ impl Monitor {
         let shared = Arc::new(Shared {
             data_directory: config.data_directory.clone(),
             probe_sender: Default::default(),
+            get_replica_status: OnceLock::new(),
             answer: Cache(Mutex::default()),
             text: Cache(Mutex::default()),
         });
         let start_server = |address| {
             let router = Router::new()
                 .route("/metrics", get(serve_metrics))
+                .route(replica::REPLICA_PATH, get(serve_replica_status))
                 .route("/healthz", get(check_liveness))
                 .route("/readyz", get(check_readiness));
             HttpServer::start("monitor", address, router.with_state(shared.clone()))
         };
         let server = config.metrics_listen_address.map(start_server).transpose();
         Ok(Self { _server: server.context("cannot serve metrics_listen_address")?, shared })
+    }
+
+    /// Serves the result of `get_status`, which runs on the monitor's thread. Only the first call takes effect.
+    pub fn serve_replica_status(&self, get_status: impl Fn() -> ReplicaStatus + Send + Sync + 'static) {
+        self.shared.get_replica_status.get_or_init(|| Box::new(get_status));
     }
 
     /// Returns the probes that the event loop must answer from now on. Only the latest call's receiver gets any.
@@ -175,6 +204,11 @@ async fn serve_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
         [(CONTENT_TYPE, vireo_metrics::CONTENT_TYPE)],
         shared.text.get_or_compute(shared.collect_metrics()).await,
     )
+}
+
+async fn serve_replica_status(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse, StatusCode> {
+    let status = shared.get_replica_status().ok_or(StatusCode::NOT_FOUND)?;
+    Ok(([(CONTENT_TYPE, "application/json")], serde_json::to_string(&status).expect("a status encodes")))
 }
 
 async fn check_liveness(State(shared): State<Arc<Shared>>) -> impl IntoResponse {

@@ -7,7 +7,7 @@ use procfs::{ProcResult, process::Process};
 use rustix::process::{Resource, getrlimit};
 use vireo_metrics::{Histogram, Report};
 
-use crate::Priority;
+use crate::{Priority, measure_cpu_pressure};
 
 struct JobTimes {
     queued_count: u64,
@@ -50,6 +50,11 @@ pub(super) fn report_metrics(data_directory: &Path, report: &mut Report) {
         &SYNC_TIMES.lock(),
     );
     report_jobs(report);
+    report.add_gauge(
+        "vireo_cpu_pressure",
+        "From 0, at which stages start on their input, to 1, at which they collect their largest batches",
+        measure_cpu_pressure().get_percent() as f64 / 100.0,
+    );
     if let Ok(disk) = rustix::fs::statvfs(data_directory) {
         let (free_bytes, size_bytes) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
         report.add_gauge("vireo_disk_free_bytes", "The free space for data_directory", free_bytes);

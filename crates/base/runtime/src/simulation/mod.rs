@@ -18,7 +18,7 @@ use vireo_protocol::wire::{Channel, Envelope};
 
 use self::node::{Completion, Disk, Node, Process, erase_effects};
 pub use self::node::{DiskCopy, Startup};
-use crate::{Core, Effects, Input};
+use crate::{Core, CpuPressure, Effects, Input};
 
 /// How long after sending to a crashed node the sender sees [`Input::Disconnected`].
 const DIAL_FAILURE_DELAY_MS: u64 = 20;
@@ -31,6 +31,7 @@ pub struct Conditions {
     pub loss_probability: f64,
     /// The probability that a message may overtake earlier ones on its link.
     pub reorder_probability: f64,
+    pub cpu_pressure: CpuPressure,
 }
 
 impl Default for Conditions {
@@ -41,6 +42,7 @@ impl Default for Conditions {
             sync_delay_ms: 1..=5,
             loss_probability: 0.0,
             reorder_probability: 0.0,
+            cpu_pressure: CpuPressure::NONE,
         }
     }
 }
@@ -247,12 +249,13 @@ impl Simulation {
         }
     }
 
-    /// Crashes the node and empties its log.
+    /// Crashes the node and empties its log and its table.
     pub fn wipe_node(&mut self, key: PublicKey) {
         self.roll_back_node(key, 0);
+        self.get_node(key).disk.rows = Default::default();
     }
 
-    /// Crashes the node and keeps only the first `entry_count` entries of its log.
+    /// Crashes the node and keeps only the first `entry_count` entries of its log. Its table stays newer, as in a backup.
     pub fn roll_back_node(&mut self, key: PublicKey, entry_count: usize) {
         self.crash_node(key);
         self.get_node(key).disk.entries.truncate(entry_count);
@@ -265,9 +268,7 @@ impl Simulation {
     /// Crashes the node and replaces its log with `copy`, which may hold entries that it has pruned since.
     pub fn restore_disk(&mut self, key: PublicKey, copy: DiskCopy) {
         self.crash_node(key);
-        let disk = &mut self.get_node(key).disk;
-        *disk = Disk::default();
-        disk.entries = copy.0;
+        self.get_node(key).disk = Disk::from_copy(copy);
     }
 
     /// Removes every entry that the node has permitted its log to prune, which otherwise happens at random.
@@ -281,7 +282,7 @@ impl Simulation {
         let (id, started_at_ms, seed) = (self.take_id(), self.now_ms, Secret::generate(&mut self.rng));
         let entries = self.list_synced_entries(key).map(<[u8]>::to_vec).collect::<Vec<_>>().into_iter();
         let node = self.get_node(key);
-        let core = (node.create_core)(Startup { seed, entries });
+        let core = (node.create_core)(Startup { seed, entries, table: node.disk.rows.clone() });
         let (inbox, wake_at_ms) = (Vec::new(), None);
         node.process =
             Some(Process { id, core, started_at_ms, inbox, wake_at_ms, is_paused: false, is_syncing: false });
@@ -406,9 +407,9 @@ impl Simulation {
     }
 
     fn run_burst(&mut self, key: PublicKey) {
-        let now_ms = self.now_ms;
+        let (now_ms, pressure) = (self.now_ms, self.conditions.cpu_pressure);
         let Process { core, inbox, started_at_ms, .. } = self.get_process(key);
-        let effects = core.handle_burst(now_ms - *started_at_ms, std::mem::take(inbox));
+        let effects = core.handle_burst(now_ms - *started_at_ms, pressure, std::mem::take(inbox));
         if let Some(time_ms) =
             core.get_deadline_ms().and_then(|deadline_ms| deadline_ms.checked_add(*started_at_ms))
         {

@@ -2,23 +2,27 @@
 
 use std::{any::Any, collections::VecDeque, sync::Arc};
 
+use parking_lot::RwLock;
 use rand::{Rng, RngExt};
 use vireo_crypto::{Secret, SigningKey};
 use vireo_protocol::Configuration;
 
-use crate::{Core, Effects, Input, LogCommand, NodeContext, RecoveredEntries};
+use crate::{
+    Core, CpuPressure, Effects, Input, LogCommand, NodeContext, RecoveredEntries, Rows, TableReader,
+};
 
 /// What a simulated node starts from.
 pub struct Startup {
     /// Different at every start, and determined by the simulation's seed.
     pub seed: Secret,
     pub entries: RecoveredEntries,
+    pub table: Arc<dyn TableReader>,
 }
 
 impl Startup {
     /// Returns what [`crate::run_node`] passes to the node that holds `secret`.
     pub fn into_context(self, secret: Secret, configuration: Arc<Configuration>) -> NodeContext {
-        let Self { seed, entries } = self;
+        let Self { seed, entries, .. } = self;
         NodeContext { signing_key: SigningKey::from_secret(&secret), secret, configuration, seed, entries }
     }
 }
@@ -27,13 +31,23 @@ pub(super) type Completion = Box<dyn Any + Send>;
 
 pub(super) trait ErasedCore: Any {
     /// Handles `inputs` as one burst, and then advances.
-    fn handle_burst(&mut self, now_ms: u64, inputs: Vec<Input<Completion>>) -> Effects<Completion>;
+    fn handle_burst(
+        &mut self,
+        now_ms: u64,
+        pressure: CpuPressure,
+        inputs: Vec<Input<Completion>>,
+    ) -> Effects<Completion>;
 
     fn get_deadline_ms(&self) -> Option<u64>;
 }
 
 impl<C: Core + 'static> ErasedCore for C {
-    fn handle_burst(&mut self, now_ms: u64, inputs: Vec<Input<Completion>>) -> Effects<Completion> {
+    fn handle_burst(
+        &mut self,
+        now_ms: u64,
+        pressure: CpuPressure,
+        inputs: Vec<Input<Completion>>,
+    ) -> Effects<Completion> {
         let mut effects = Effects::default();
         for input in inputs {
             let input = match input {
@@ -46,6 +60,7 @@ impl<C: Core + 'static> ErasedCore for C {
             };
             self.handle_input(now_ms, input, &mut effects);
         }
+        self.set_cpu_pressure(pressure);
         self.advance(now_ms, &mut effects);
         erase_effects(effects)
     }
@@ -67,6 +82,9 @@ pub(super) fn erase_effects<C: Send + 'static>(effects: Effects<C>) -> Effects<C
                 erased.append_entry(entry, retention_key, on_synced.map(erase));
             }
             LogCommand::Prune { below_retention_key } => erased.prune_log(below_retention_key),
+            LogCommand::PutRows { rows, on_stored } => {
+                erased.log_commands.push(LogCommand::PutRows { rows, on_stored: erase(on_stored) });
+            }
         }
     }
     erased
@@ -77,29 +95,38 @@ pub(super) fn erase_effects<C: Send + 'static>(effects: Effects<C>) -> Effects<C
 pub(super) struct Disk {
     /// Each with its retention key.
     pub(super) entries: Vec<(u64, Vec<u8>)>,
+    pub(super) rows: Arc<RwLock<Rows>>,
     /// The highest retention key below which a synced command has permitted pruning.
     prunable_below_key: u64,
     pub(super) unsynced_commands: VecDeque<LogCommand<Completion>>,
 }
 
-/// A node's log at one instant, as a copy of its files would hold it.
+/// A node's log and table at one instant, as a copy of its files would hold it.
 #[derive(Clone, PartialEq, Eq)]
-pub struct DiskCopy(pub(super) Vec<(u64, Vec<u8>)>);
+pub struct DiskCopy {
+    entries: Vec<(u64, Vec<u8>)>,
+    pub rows: Rows,
+}
 
 impl DiskCopy {
     pub fn from_entries(entries: impl IntoIterator<Item = Vec<u8>>) -> Self {
-        Self(entries.into_iter().map(|entry| (0, entry)).collect())
+        Self { entries: entries.into_iter().map(|entry| (0, entry)).collect(), rows: Rows::new() }
     }
 }
 
 impl Disk {
+    pub(super) fn from_copy(DiskCopy { entries, rows }: DiskCopy) -> Self {
+        Self { entries, rows: Arc::new(RwLock::new(rows)), ..Self::default() }
+    }
+
     /// A copy reads the page cache, so it includes the unsynced entries.
     pub(super) fn create_copy(&self) -> DiskCopy {
         let unsynced_entries = self.unsynced_commands.iter().filter_map(|command| match command {
             LogCommand::Append { entry, retention_key, .. } => Some((*retention_key, entry.clone())),
-            LogCommand::Prune { .. } => None,
+            LogCommand::Prune { .. } | LogCommand::PutRows { .. } => None,
         });
-        DiskCopy(self.entries.iter().cloned().chain(unsynced_entries).collect())
+        let entries = self.entries.iter().cloned().chain(unsynced_entries).collect();
+        DiskCopy { entries, rows: self.rows.read().clone() }
     }
 
     /// Returns how many commands the next sync must cover.
@@ -122,6 +149,10 @@ impl Disk {
                     if rng.random() {
                         self.entries.retain(|(retention_key, _)| *retention_key >= below_retention_key);
                     }
+                }
+                LogCommand::PutRows { rows, on_stored } => {
+                    self.rows.write().extend(Arc::unwrap_or_clone(rows));
+                    completions.push(on_stored);
                 }
             }
         }

@@ -3,9 +3,10 @@
 use std::sync::atomic::Ordering;
 
 use vireo_metrics::Report;
+use vireo_protocol::wire::count_undecodable_payloads;
 
 use super::Endpoint;
-use crate::peer::DROPPED_MESSAGE_COUNT;
+use crate::{connection::UNKNOWN_FRAME_COUNT, peer::DROPPED_MESSAGE_COUNT};
 
 impl Endpoint {
     pub fn report_metrics(&self, report: &mut Report) {
@@ -32,6 +33,11 @@ impl Endpoint {
             "vireo_transport_dropped_messages",
             "Outbound messages that expired or found their queue full",
             DROPPED_MESSAGE_COUNT.load(Ordering::Relaxed),
+        );
+        report.add_counter(
+            "vireo_transport_undecodable_messages",
+            "Inbound messages of an unknown channel or format, as from a later release",
+            UNKNOWN_FRAME_COUNT.load(Ordering::Relaxed) + count_undecodable_payloads(),
         );
     }
 }

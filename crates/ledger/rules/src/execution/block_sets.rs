@@ -88,7 +88,13 @@ impl BlockSets {
     }
 
     fn hash_notes(&mut self) {
-        for id in compute_note_ids(self.unhashed_notes.drain(..)) {
+        let ids = compute_note_ids(self.unhashed_notes.drain(..));
+        self.create_ids(ids);
+    }
+
+    /// Adds `ids` to the unspent notes.
+    pub fn create_ids(&mut self, ids: impl IntoIterator<Item = Nullifier>) {
+        for id in ids {
             self.updates.created_notes.push(id);
             if let Some(status @ NoteStatus::Absent) = self.notes.get_mut(&id) {
                 *status = NoteStatus::Unspent;

@@ -1,8 +1,10 @@
 //! Ordered execution. [`rules`] decides which events occur and [`transition`] applies them, so executing a
 //! block and applying its records lead to the same state.
 
+mod accounts;
 mod block_sets;
 mod deadlines;
+mod netting;
 mod rules;
 mod transition;
 mod venues;
@@ -14,8 +16,8 @@ use vireo_crypto::{Digest, MerkleTree};
 use vireo_protocol::{BondBalance, CertifiedBlock, Configuration, Header, Record, StateKey, StateValue};
 
 use self::{
-    deadlines::DeadlineIndex, rules::Executor, transition::Transition, venues::VenueTable,
-    windows::WindowTable,
+    accounts::AccountTable, deadlines::DeadlineIndex, rules::Executor, transition::Transition,
+    venues::VenueTable, windows::WindowTable,
 };
 use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
 
@@ -56,6 +58,9 @@ pub enum LedgerError<E> {
     WrongParent { height: u64, local_height: u64 },
     #[error("the local state contradicts the block at height {height}: {cause}")]
     Diverged { height: u64, cause: &'static str },
+    /// Executing later blocks under the earlier rules would corrupt the local state.
+    #[error(transparent)]
+    UnsupportedRules(vireo_protocol::UnsupportedRules),
 }
 
 /// The state after one block, apart from the sets in [`Storage`]. It is cheap to clone.
@@ -95,6 +100,7 @@ pub struct Ledger<S> {
     windows: WindowTable,
     bond_total: u64,
     venues: VenueTable,
+    accounts: AccountTable,
 }
 
 impl<S: Storage> Ledger<S> {
@@ -111,11 +117,12 @@ impl<S: Storage> Ledger<S> {
         let entries = state.tree.list_entries();
         let windows = WindowTable::new(&entries);
         let venues = VenueTable::new(configuration.get_genesis_spec(), &entries);
+        let accounts = AccountTable::new(&entries);
         let bonds = entries.into_iter().filter_map(|(_, value)| match value {
             StateValue::Bond(balance) => Some(balance.available + balance.locked),
             _ => None,
         });
-        Self { configuration, storage, deadlines, windows, bond_total: bonds.sum(), venues, state }
+        Self { configuration, storage, deadlines, windows, bond_total: bonds.sum(), venues, accounts, state }
     }
 
     pub fn get_configuration(&self) -> &Arc<Configuration> {

@@ -19,20 +19,20 @@ use crate::{
     validation::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction},
 };
 
-type Result<T, S> = std::result::Result<T, LedgerError<<S as Storage>::Error>>;
+pub(super) type Result<T, S> = std::result::Result<T, LedgerError<<S as Storage>::Error>>;
 
-/// What payments and bond operations have in common.
-struct Operation {
-    nullifier: Nullifier,
-    digest: Digest,
-    account: PublicKey,
-    expiry_ms: u64,
-    is_signed_by_issuer: bool,
+/// What payments, bond operations and netting submissions have in common.
+pub(super) struct Operation {
+    pub nullifier: Nullifier,
+    pub digest: Digest,
+    pub account: PublicKey,
+    pub expiry_ms: u64,
+    pub is_signed_by_issuer: bool,
 }
 
 pub(super) struct Executor<'a, S> {
-    transition: Transition<'a, S>,
-    now_ms: u64,
+    pub transition: Transition<'a, S>,
+    pub now_ms: u64,
     /// A window that this block opens or starts cannot end in it, so this holds for the whole block.
     open_windows: OpenWindows,
     records: Vec<Record>,
@@ -64,7 +64,7 @@ impl<'a, S: Storage> Executor<'a, S> {
     pub fn execute_submissions(&mut self, submissions: &[Arc<VerifiedSubmission>]) -> Result<(), S> {
         let actions = || submissions.iter().map(|submission| &submission.0);
         let lookups = self.list_lookups(actions());
-        // Each of these nullifiers causes at most one record.
+        // Apart from netting sets, each of these nullifiers causes at most one record.
         let item_count = lookups.nullifiers.len();
         self.transition.sets =
             BlockSets::load(&self.transition.ledger.storage, lookups).map_err(LedgerError::Storage)?;
@@ -82,9 +82,17 @@ impl<'a, S: Storage> Executor<'a, S> {
         actions().try_for_each(|action| match action {
             Action::Evidence(_) | Action::Challenges(_) => Ok(()),
             Action::Instructions(batch) => self.execute_batch(batch),
-            Action::Payment { effects, expiry_ms } => self.execute_payment(effects, *expiry_ms),
-            Action::Bond { operation, digest } => self.execute_bond_operation(operation, *digest),
+            // A superseded key causes no event, so it can neither grow the state nor consume a digest.
+            Action::Payment { issuer_key_id: Some(id), .. }
+            | Action::Bond { issuer_key_id: Some(id), .. }
+                if self.transition.ledger.accounts.is_superseded(*id) =>
+            {
+                Ok(())
+            }
+            Action::Payment { effects, expiry_ms, .. } => self.execute_payment(effects, *expiry_ms),
+            Action::Bond { operation, digest, .. } => self.execute_bond_operation(operation, *digest),
             Action::Change(signed) => self.execute_change(signed),
+            Action::Netting(netting) => self.execute_netting(netting),
         })
     }
 
@@ -103,9 +111,13 @@ impl<'a, S: Storage> Executor<'a, S> {
                     nullifiers.extend([effects.nullifier, Nullifier(effects.digest.0)]);
                     notes.extend(&effects.spent_notes);
                 }
-                Action::Bond { operation, digest } => {
+                Action::Bond { operation, digest, .. } => {
                     let network_id = self.transition.ledger.configuration.get_network_id();
                     nullifiers.extend([operation.compute_nullifier(network_id), Nullifier(digest.0)]);
+                }
+                Action::Netting(netting) => {
+                    nullifiers.extend([netting.effects.nullifier, Nullifier(netting.effects.digest.0)]);
+                    netting.append_tested_ids(&mut notes);
                 }
                 Action::Evidence(_) | Action::Challenges(_) | Action::Change(_) => {}
             }
@@ -122,7 +134,7 @@ impl<'a, S: Storage> Executor<'a, S> {
         self.emit_event(Event::ConfigurationChanged(Box::new(signed.clone())))
     }
 
-    fn emit_event(&mut self, event: Event) -> Result<(), S> {
+    pub fn emit_event(&mut self, event: Event) -> Result<(), S> {
         let sequences = self.transition.apply_event(&event)?;
         self.records.push(Record { event, sequences });
         Ok(())
@@ -195,6 +207,7 @@ impl<'a, S: Storage> Executor<'a, S> {
         for (index, instruction) in (0..).zip(&batch.instructions) {
             let effects = &instruction.effects;
             let event = match (self.find_trade_refusal(instruction), instruction.claim_weight) {
+                (None, None) if instruction.is_netted => Event::TradeBooked(effects.clone()),
                 (None, None) => Event::TradeSettled(effects.clone()),
                 (None, Some(evidence_weight)) => Event::ClaimAccepted {
                     effects: effects.clone(),
@@ -231,6 +244,8 @@ impl<'a, S: Storage> Executor<'a, S> {
         let effects = &instruction.effects;
         if self.transition.sets.is_consumed(&effects.reference.nullifier) {
             Some(Refusal::DuplicateNullifier)
+        } else if self.is_frozen(&effects.reference.client) || self.is_frozen(&effects.reference.dealer) {
+            Some(Refusal::AccountFrozen)
         } else if self.now_ms >= instruction.order_expiry_ms
             || instruction.date_bound.is_some_and(|bound| bound.is_exceeded(&self.transition.header))
         {
@@ -245,6 +260,10 @@ impl<'a, S: Storage> Executor<'a, S> {
             Some(Refusal::InputSpent)
         } else if !self.transition.sets.are_unspent(&effects.dealer.spent_notes) {
             Some(Refusal::DealerInputSpent)
+        } else if instruction.is_netted
+            && self.exceeds_account_limit([effects.reference.client, effects.reference.dealer])
+        {
+            Some(Refusal::AccountLimitReached)
         } else {
             instruction
                 .claim_weight
@@ -275,14 +294,29 @@ impl<'a, S: Storage> Executor<'a, S> {
             is_signed_by_issuer: effects.kind != PaymentKind::Transfer,
         };
         let payees = effects.payouts.iter().map(|payout| payout.owner);
-        let refusal = if !self.transition.sets.are_unspent(&effects.spent_notes) {
+        let refusal = if self.is_payment_frozen(effects) {
+            Some(Refusal::AccountFrozen)
+        } else if !self.transition.sets.are_unspent(&effects.spent_notes) {
             Some(Refusal::InputSpent)
         } else if effects.kind != PaymentKind::Deposit && self.exceeds_account_limit(payees) {
             Some(Refusal::AccountLimitReached)
         } else {
             self.transition.list_charged_budgets(effects).err()
         };
-        self.execute_operation(operation, refusal, || Event::PaymentApplied(effects.clone()))
+        self.execute_operation(operation, refusal, |executor| {
+            executor.emit_event(Event::PaymentApplied(effects.clone()))
+        })
+    }
+
+    /// A deposit may credit a frozen account, since coupons and refunds are deposits.
+    fn is_payment_frozen(&self, effects: &PaymentEffects) -> bool {
+        let mut note_payouts = effects.payouts.iter().skip(usize::from(effects.kind.returns_to_issuer()));
+        effects.kind != PaymentKind::Deposit
+            && (self.is_frozen(&effects.sender) || note_payouts.any(|payout| self.is_frozen(&payout.owner)))
+    }
+
+    pub fn is_frozen(&self, account: &PublicKey) -> bool {
+        self.transition.ledger.accounts.is_frozen(account)
     }
 
     fn execute_bond_operation(&mut self, operation: &BondOperation, digest: Digest) -> Result<(), S> {
@@ -300,21 +334,17 @@ impl<'a, S: Storage> Executor<'a, S> {
         let is_signed_by_issuer = matches!(change, BondChange::TopUp(_));
         let operation = Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer };
         let bond_issuer = self.transition.ledger.configuration.bond_issuer;
-        self.execute_operation(operation, refusal, || Event::BondChanged {
-            nullifier,
-            digest,
-            account,
-            change,
-            bond_issuer,
+        self.execute_operation(operation, refusal, |executor| {
+            executor.emit_event(Event::BondChanged { nullifier, digest, account, change, bond_issuer })
         })
     }
 
-    /// Emits the result of `create_event`, unless a common check or `own_refusal` refuses `operation`.
-    fn execute_operation(
+    /// Calls `emit_events`, unless a common check or `own_refusal` refuses `operation`.
+    pub fn execute_operation(
         &mut self,
         operation: Operation,
         own_refusal: Option<Refusal>,
-        create_event: impl FnOnce() -> Event,
+        emit_events: impl FnOnce(&mut Self) -> Result<(), S>,
     ) -> Result<(), S> {
         let Operation { nullifier, digest, account, expiry_ms, is_signed_by_issuer } = operation;
         if self.transition.sets.is_consumed(&Nullifier(digest.0)) {
@@ -328,7 +358,7 @@ impl<'a, S: Storage> Executor<'a, S> {
             own_refusal
         };
         match refusal {
-            None => self.emit_event(create_event()),
+            None => emit_events(self),
             Some(refusal) if is_signed_by_issuer || self.transition.is_known_account(account) => {
                 self.emit_event(Event::OperationRefused { nullifier, digest, account, refusal })
             }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use vireo_crypto::{Digest, MerkleTree, PublicKey};
 use vireo_protocol::{
-    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Nullifier, Party, PaymentBudget,
-    PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects, TradeReference,
-    VenueId, VenueStatus, append_sequence_salts, build_record_tree, derive_state_salt, list_leg_notes,
+    BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, NettingEffects, Nullifier, Party,
+    PaymentBudget, PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects,
+    TradeReference, VenueId, VenueStatus, append_sequence_salts, build_record_tree, compute_obligation_ids,
+    derive_state_salt, list_leg_notes,
 };
 
 use super::{Ledger, LedgerError, LedgerState, block_sets::BlockSets};
 use crate::{
-    Claim, Dispute, Storage, charge_payment,
+    Claim, Dispute, Storage, charge_payment, charge_tender,
     state_tree::{read_bond, read_record_count, read_venue_status},
 };
 
@@ -143,17 +144,30 @@ impl<'a, S: Storage> Transition<'a, S> {
         if !self.rules.has_payment_budgets() {
             return Ok(Vec::new());
         }
-        let get_budget = |account| match self.get_value(StateKey::PaymentBudget(account)) {
-            Some(StateValue::PaymentBudget(budget)) => Some(budget),
-            _ => None,
-        };
+        let get_budget = |account| self.find_budget(account);
         charge_payment(payment, self.header.ledger_time_ms, get_budget, |account| {
             self.is_known_account(account)
         })
     }
 
+    /// Returns the signer's budget after `netting`, or why that budget refuses it. Only a tender is charged.
+    pub fn find_netting_budget(&self, netting: &NettingEffects) -> Result<Option<PaymentBudget>, Refusal> {
+        let budget = self.find_budget(netting.account).unwrap_or_default();
+        (netting.charged_count > 0)
+            .then(|| charge_tender(budget, netting.charged_count, self.header.ledger_time_ms))
+            .transpose()
+    }
+
+    fn find_budget(&self, account: PublicKey) -> Option<PaymentBudget> {
+        match self.get_value(StateKey::PaymentBudget(account)) {
+            Some(StateValue::PaymentBudget(budget)) => Some(budget),
+            _ => None,
+        }
+    }
+
     /// Applies `event` and returns its sequence in each of its streams, without salts.
     pub fn apply_event(&mut self, event: &Event) -> Result<Vec<u64>, LedgerError<S::Error>> {
+        event.find_unsupported_rules().map_or(Ok(()), |rules| Err(LedgerError::UnsupportedRules(rules)))?;
         self.change_state(event)
             .map_err(|cause| LedgerError::Diverged { height: self.header.height, cause })?;
         let streams = event.list_streams();
@@ -248,12 +262,46 @@ impl<'a, S: Storage> Transition<'a, S> {
                     self.changes.insert(StateKey::RulesVersion, StateValue::RulesVersion(rules.version));
                 }
                 self.changes.extend(self.ledger.venues.apply_change(change, self.header.ledger_time_ms));
+                self.changes.extend(self.ledger.accounts.apply_change(change));
             }
             &Event::WindowsStarted { certified_height } => {
                 self.changes
                     .extend(self.ledger.windows.start_windows(certified_height, self.header.ledger_time_ms));
             }
+            Event::TradeBooked(effects) => {
+                self.sets.consume_nullifier(effects.reference.nullifier);
+                self.sets.create_ids(compute_obligation_ids([effects.compute_obligation_reference()]));
+            }
+            Event::SetTendered(tendered) => {
+                self.sets.spend_notes(&compute_obligation_ids(tendered.references.iter().copied()));
+                self.sets.create_ids([tendered.set.compute_id()]);
+            }
+            Event::SetSettled(set) => {
+                let set_id = set.compute_id();
+                self.sets.spend_notes(&[set_id]);
+                self.sets.create_notes(set.list_proceeds_notes(set_id));
+            }
+            Event::SetCancelled(set) => self.sets.spend_notes(&[set.compute_id()]),
+            Event::SetReleased { released, .. } => {
+                let set_id = released.set.compute_id();
+                self.sets.spend_notes(&[set_id]);
+                self.sets.create_notes(released.set.list_escrow_notes(set_id));
+                let references = released.references.iter().map(|reference| reference.to_next_generation());
+                self.sets.create_ids(compute_obligation_ids(references));
+            }
+            Event::NettingApplied(effects) => self.apply_netting(effects)?,
         }
+        Ok(())
+    }
+
+    fn apply_netting(&mut self, effects: &NettingEffects) -> Result<(), Contradiction> {
+        if let Some(budget) = self.find_netting_budget(effects).map_err(|_| "a tender exceeds its budget")? {
+            self.changes.insert(StateKey::PaymentBudget(effects.account), StateValue::PaymentBudget(budget));
+        }
+        self.sets.consume_nullifier(effects.nullifier);
+        self.sets.consume_nullifier(Nullifier(effects.digest.0));
+        self.sets.spend_notes(&effects.spent_notes);
+        self.sets.create_notes(effects.list_notes());
         Ok(())
     }
 
@@ -397,5 +445,19 @@ mod tests {
         transition.adjust_bond(PublicKey([1; 32]), 0, 1).unwrap();
         let cause = "the bond balances do not sum to bond_total";
         assert_eq!(transition.commit(&[]), Err(LedgerError::Diverged { height: 1, cause }));
+    }
+
+    #[test]
+    fn refuse_to_execute_the_adoption_of_unsupported_rules() {
+        let network = vireo_prover::testing::TestNetwork::default();
+        let mut change =
+            network.sign_change(ChangeAction::ChangeMarket { digest: Digest::default() }, Vec::new());
+        let version = vireo_protocol::RULES_VERSION + 1;
+        change.change.action =
+            ChangeAction::AdoptRules(Rules { version, ..network.configuration.get_rules() });
+        let mut ledger = Ledger::new(network.configuration, MemoryStorage::default());
+        let result = Transition::begin(&mut ledger, Digest::default(), 0)
+            .apply_event(&Event::ConfigurationChanged(change.into()));
+        assert_eq!(result, Err(LedgerError::UnsupportedRules(vireo_protocol::UnsupportedRules { version })));
     }
 }

@@ -81,6 +81,9 @@ impl VenueTable {
             | ChangeAction::RecoverCommittee(_)
             | ChangeAction::ReplaceOperators(_)
             | ChangeAction::AdoptRules(_)
+            | ChangeAction::FreezeAccount { .. }
+            | ChangeAction::UnfreezeAccount { .. }
+            | ChangeAction::ReplaceIssuerKey { .. }
             | ChangeAction::ChangeMarket { .. } => Vec::new(),
         };
         self.insert_entries(&entries);

@@ -103,6 +103,7 @@ impl SubmissionBuilder {
             is_claim_allowed: true,
             input_binding: vireo_protocol::InputBinding::Direct,
             date_bound: None,
+            is_netted: false,
             expiry_ms: self.expiry_ms,
             terms_digest: Digest::default(),
         };
@@ -151,6 +152,7 @@ impl SubmissionBuilder {
             venue,
             revisions: self.configuration.get_revisions(venue),
             change: vireo_protocol::list_change(&instructions),
+            hints: Default::default(),
             instructions,
             certificates,
             signature: NO_SIGNATURE,
@@ -180,7 +182,8 @@ impl SubmissionBuilder {
 
     pub fn create_bond_operation(&mut self, account: PublicKey, change: BondChange) -> Submission {
         let operation_tag = Digest(self.rng.random());
-        let body = BondOperation { account, change, operation_tag, expiry_ms: self.expiry_ms };
+        let body =
+            BondOperation { account, change, operation_tag, expiry_ms: self.expiry_ms, issuer_revision: 0 };
         Submission::Bond(Signed { body, signature: NO_SIGNATURE })
     }
 
@@ -211,6 +214,7 @@ impl SubmissionBuilder {
             issuer_signature,
             proof: Proof::default(),
             rules_revision: 0,
+            issuer_revision: 0,
         };
         (Submission::Payment(payment), notes)
     }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Commitment, Digest, Point, Proof, ProofScheme, Relation, compress_all, decompress_all};
+use vireo_crypto::{
+    Commitment, DecodingHint, Digest, Point, Proof, ProofScheme, Relation, decompress_all,
+    decompress_with_hints,
+};
 use vireo_protocol::{
     AssetId, Backing, Configuration, DecisionCertificate, DecodedValues, EvidenceBatch, InputNote,
     InstructionBatch, KeySet, LineLegs, LineValues, Memo, Note, Nullifier, Output, PartyEffects, Payment,
@@ -11,7 +14,9 @@ use vireo_protocol::{
     compute_score, decompress_trades, list_input_assets,
 };
 
-use super::{Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
+use super::{
+    Action, Digests, ValidationError, VerifiedBatch, VerifiedEvidence, VerifiedInstruction, netting,
+};
 
 /// A proof with what it must show.
 pub(super) struct Statement<'a> {
@@ -19,6 +24,7 @@ pub(super) struct Statement<'a> {
     pub context: Digest,
     pub relation: Relation<Point>,
     pub proof: &'a Proof,
+    pub proof_hints: &'a [DecodingHint],
 }
 
 /// Derives the action of `submission`, which must have passed [`super::check_shape`].
@@ -44,16 +50,29 @@ pub(super) fn derive_action<'a>(
         }
         Submission::Payment(payment) => {
             let effects = derive_payment(configuration, payment, digest, &mut relation)?;
-            (Action::Payment { effects, expiry_ms: payment.body.expiry_ms }, digest, &payment.proof)
+            let (expiry_ms, issuer_key_id) = (payment.body.expiry_ms, payment.find_issuer_key_id());
+            (Action::Payment { effects, expiry_ms, issuer_key_id }, digest, &payment.proof)
+        }
+        Submission::Netting(netting) => {
+            let verified = netting::derive_netting(configuration, &netting.body, digest)?;
+            relation.values = netting::derive_proved_values(&netting.body)?;
+            (Action::Netting(verified), digest, &netting.proof)
         }
         Submission::Challenges(batch) => return Ok((Action::Challenges(batch.body.clone()), None)),
-        Submission::Bond(operation) => return Ok((Action::Bond { operation: operation.body, digest }, None)),
+        Submission::Bond(operation) => {
+            let issuer_key_id = operation.body.find_issuer_key_id(configuration.bond_issuer);
+            return Ok((Action::Bond { operation: operation.body, digest, issuer_key_id }, None));
+        }
         Submission::Change(signed) => return Ok((Action::Change(signed.clone()), None)),
         Submission::StagedChange(staged) => {
             return Ok((Action::Change(Box::new(staged.signed.clone())), None));
         }
     };
-    Ok((action, Some(Statement { scheme: rules.proof_scheme, context, relation, proof })))
+    let proof_hints = match submission {
+        Submission::Instructions(batch) => &batch.hints.proof[..],
+        _ => &[],
+    };
+    Ok((action, Some(Statement { scheme: rules.proof_scheme, context, relation, proof, proof_hints })))
 }
 
 /// Appends the relation of `batch`, and checks that its listed change is inputs minus legs.
@@ -63,7 +82,7 @@ fn append_instructions(
     batch: &InstructionBatch,
 ) -> Result<(), ValidationError> {
     let trades = batch.instructions.iter().map(|instruction| &instruction.trade);
-    let values = decompress_trades(trades, DecodedValues::All)?;
+    let values = decompress_trades(trades, DecodedValues::All, &batch.hints.trades)?;
     let decisions = batch.instructions.iter().map(|instruction| match &instruction.backing {
         Backing::Evidence(proved) => Some(&proved.decision),
         Backing::Claim { .. } => None,
@@ -81,7 +100,9 @@ fn append_instructions(
             append_ranking(relation, decision.ranking.side, winner, rivals);
         }
     }
-    if compress_all(&change) == batch.change { Ok(()) } else { Err(ValidationError::ChangeMismatch) }
+    let is_listed =
+        decompress_with_hints(&batch.change, &batch.hints.change).is_ok_and(|listed| listed == change);
+    if is_listed { Ok(()) } else { Err(ValidationError::ChangeMismatch) }
 }
 
 /// Derives the effects of `batch`, taking its listed change on trust.
@@ -117,6 +138,7 @@ pub(super) fn derive_instructions(
             effects: derive_trade_effects(reference, trade, &mut input_ids, &mut change).into(),
             ranking,
             claim_weight: summary.claim_weight,
+            is_netted: trade.order.body.is_netted,
             order_expiry_ms: trade.order.body.expiry_ms,
             date_bound: trade.order.body.date_bound,
             quote_expiry_ms: trade.quote.body.expiry_ms,

@@ -1,6 +1,7 @@
 //! Stateless validation, in order of cost: structure, then signatures, then point arithmetic, then proofs.
 
 mod derivation;
+mod netting;
 mod shape;
 mod signatures;
 mod verified;
@@ -14,12 +15,14 @@ use vireo_protocol::{
     rpc::InvalidReason,
 };
 
-pub(crate) use self::verified::{Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction};
+pub(crate) use self::verified::{
+    Action, VerifiedBatch, VerifiedEvidence, VerifiedInstruction, VerifiedNetting, VerifiedSets,
+};
 use self::{
     derivation::{derive_action, derive_instructions},
     signatures::Digests,
 };
-pub use self::{shape::check_shape, verified::VerifiedSubmission};
+pub use self::{netting::NettingError, shape::check_shape, verified::VerifiedSubmission};
 
 /// Why a submission is invalid in every state of the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,12 +56,16 @@ pub enum ValidationError {
     Quorum(#[from] QuorumError),
     #[error("the account is not the issuer of asset {0}")]
     WrongIssuer(AssetId),
+    #[error("change {0} introduced no key of an issuer that signs the submission")]
+    UnknownIssuerKey(Revision),
     #[error("issuer_signature must be present for a withdrawal and absent otherwise")]
     IssuerSignatureMismatch,
     #[error("the inputs and outputs of asset {0} do not balance")]
     Unbalanced(AssetId),
     #[error("the amount of a bond operation must be positive")]
     ZeroBondAmount,
+    #[error(transparent)]
+    Netting(#[from] NettingError),
     #[error(transparent)]
     Trade(#[from] TradeError),
     #[error(transparent)]
@@ -113,7 +120,12 @@ pub fn verify_submissions(
         let mut batches = BTreeMap::new();
         for statement in group.iter().filter_map(|(_, statement)| statement.as_ref()) {
             let batch = batches.entry(statement.scheme).or_insert_with(|| ProofBatch::new(statement.scheme));
-            batch.add(&statement.context, &statement.relation, statement.proof)?;
+            batch.add_with_hints(
+                &statement.context,
+                &statement.relation,
+                statement.proof,
+                statement.proof_hints,
+            )?;
         }
         Ok(batches.into_values().try_for_each(|batch| batch.verify(rng))?)
     });
@@ -133,6 +145,9 @@ pub fn derive_submission_unchecked(
     Ok(VerifiedSubmission(match submission {
         Submission::Instructions(batch) => {
             Action::Instructions(derive_instructions(configuration, batch, &digests)?)
+        }
+        Submission::Netting(netting) => {
+            Action::Netting(netting::derive_netting(configuration, &netting.body, digests.submission)?)
         }
         _ => derive_action(configuration, submission, &digests)?.0,
     }))

@@ -32,15 +32,38 @@ pub fn check_shape(configuration: &Configuration, submission: &Submission) -> Re
             Ok(check_count("operator signatures", staged.signed.signatures.len(), 0, MAX_OPERATORS)?)
         }
         Submission::Instructions(batch) => check_instructions(configuration, rules, batch),
-        Submission::Evidence(batch) => check_evidence(configuration, batch),
-        Submission::Payment(payment) => check_payment(configuration, rules, payment),
+        Submission::Evidence(batch) => check_evidence(configuration, rules, batch),
+        Submission::Payment(payment) => {
+            check_payment(configuration, rules, payment)?;
+            find_issuer_key(configuration, submission).map(drop)
+        }
+        Submission::Netting(netting) => super::netting::check_netting(rules, &netting.body, byte_count),
         Submission::Challenges(batch) => {
             Ok(check_count("challenges", batch.body.claims.len(), 1, MAX_CHALLENGES_PER_BATCH)?)
         }
         Submission::Bond(operation) => match operation.body.change {
             BondChange::TopUp(0) | BondChange::Withdrawal(0) => Err(ValidationError::ZeroBondAmount),
-            _ => Ok(()),
+            _ => find_issuer_key(configuration, submission).map(drop),
         },
+    }
+}
+
+/// Returns the issuer's key that `submission` names, or `None` if no issuer signs it.
+///
+/// Validity must not depend on later changes, so only execution refuses a superseded key.
+pub(super) fn find_issuer_key(
+    configuration: &Configuration,
+    submission: &Submission,
+) -> Result<Option<PublicKey>, ValidationError> {
+    let id = match submission {
+        Submission::Payment(payment) => payment.find_issuer_key_id(),
+        Submission::Bond(operation) => operation.body.find_issuer_key_id(configuration.bond_issuer),
+        _ => None,
+    };
+    match (id, submission.get_issuer_revision()) {
+        (None, 0) => Ok(None),
+        (id, revision) => (id.and_then(|id| configuration.get_accounts().find_issuer_key(&id)).map(Some))
+            .ok_or(ValidationError::UnknownIssuerKey(revision)),
     }
 }
 
@@ -68,15 +91,16 @@ fn check_instructions(
         instruction.trade.check_shape(batch.venue)?;
         instruction.trade.order.body.check_input_binding(rules)?;
         instruction.trade.order.body.check_date_bound(rules)?;
+        instruction.trade.order.body.check_netting(rules)?;
         instruction.trade.quote.body.check_wall_time_bound(rules)?;
         value_count += instruction.trade.count_proved_values();
         match &instruction.backing {
             Backing::Claim { .. } if !instruction.trade.order.body.is_claim_allowed => {
                 return Err(ValidationError::ClaimNotAllowed { index });
             }
-            Backing::Claim { evidence_weight } => check_evidence_weight(*evidence_weight)?,
+            Backing::Claim { evidence_weight } => check_evidence_weight(*evidence_weight, rules)?,
             Backing::Evidence(proved) => {
-                proved.decision.check_shape()?;
+                proved.decision.check_shape(rules)?;
                 value_count += proved.decision.rivals.len();
             }
         }
@@ -96,11 +120,15 @@ fn check_key_set(configuration: &Configuration, key_set: KeySet) -> Result<(), Q
     configuration.get_key_set(&key_set).map(drop).ok_or(QuorumError::UnknownKeySet(key_set))
 }
 
-fn check_evidence(configuration: &Configuration, batch: &EvidenceBatch) -> Result<(), ValidationError> {
+fn check_evidence(
+    configuration: &Configuration,
+    rules: Rules,
+    batch: &EvidenceBatch,
+) -> Result<(), ValidationError> {
     check_count("evidence items", batch.evidence.len(), 1, MAX_EVIDENCE_PER_BATCH)?;
     let mut value_count = 0;
     for evidence in &batch.evidence {
-        evidence.decision.decision.check_shape()?;
+        evidence.decision.decision.check_shape(rules)?;
         value_count += evidence.decision.decision.rivals.len();
     }
     check_count("proved values", value_count, 0, MAX_PROVED_VALUES)?;

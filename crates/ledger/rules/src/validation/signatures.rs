@@ -2,11 +2,11 @@
 
 use vireo_crypto::{Digest, SignatureBatch};
 use vireo_protocol::{
-    BondChange, Configuration, InstructionSummary, QuorumError, Submission, compute_batch_digest,
+    Configuration, InstructionSummary, QuorumError, Submission, compute_batch_digest,
     compute_evidence_context, compute_order_digests, compute_quote_digests, compute_summaries,
 };
 
-use super::ValidationError;
+use super::{ValidationError, shape::find_issuer_key};
 
 /// The digests that both signature verification and derivation need.
 pub(super) struct Digests {
@@ -27,6 +27,7 @@ impl Digests {
             }
             Submission::Evidence(batch) => compute_evidence_context(network_id, &batch.evidence),
             Submission::Payment(payment) => payment.body.compute_digest(network_id),
+            Submission::Netting(netting) => netting.body.compute_digest(network_id),
             Submission::Challenges(batch) => batch.body.compute_digest(network_id),
             Submission::Bond(operation) => operation.body.compute_digest(network_id),
             Submission::Change(signed) => signed.change.compute_digest(),
@@ -54,9 +55,20 @@ pub(super) fn add_signatures(
             let order_digests = compute_order_digests(configuration.get_network_id(), &orders);
             let quote_digests =
                 compute_quote_digests(order_digests.iter().zip(trades().map(|trade| &trade.quote.body)));
+            let mut hints = batch.hints.signatures.iter().copied();
             for ((trade, order_digest), quote_digest) in trades().zip(&order_digests).zip(&quote_digests) {
-                signatures.add(&trade.order.body.client, order_digest, &trade.order.signature);
-                signatures.add(&trade.quote.body.dealer, quote_digest, &trade.quote.signature);
+                signatures.add_with_hint(
+                    &trade.order.body.client,
+                    order_digest,
+                    &trade.order.signature,
+                    hints.next(),
+                );
+                signatures.add_with_hint(
+                    &trade.quote.body.dealer,
+                    quote_digest,
+                    &trade.quote.signature,
+                    hints.next(),
+                );
             }
             for certificate in &batch.certificates {
                 certificate.add_signatures(configuration, signatures)?;
@@ -68,18 +80,20 @@ pub(super) fn add_signatures(
             }
         }
         Submission::Payment(payment) => {
-            signatures.add(&payment.body.sender, digest, &payment.signature);
-            if let Some(issuer_signature) = &payment.issuer_signature {
-                signatures.add(&payment.body.payouts[0].owner, digest, issuer_signature);
+            let (sender, issuer_key) = (payment.body.sender, find_issuer_key(configuration, submission)?);
+            match issuer_key.zip(payment.issuer_signature.as_ref()) {
+                Some((issuer_key, issuer_signature)) => {
+                    signatures.add(&sender, digest, &payment.signature);
+                    signatures.add(&issuer_key, digest, issuer_signature);
+                }
+                None => signatures.add(&issuer_key.unwrap_or(sender), digest, &payment.signature),
             }
         }
+        Submission::Netting(netting) => signatures.add(&netting.body.account, digest, &netting.signature),
         Submission::Challenges(batch) => signatures.add(&batch.body.challenger, digest, &batch.signature),
         Submission::Bond(operation) => {
-            let signer = match operation.body.change {
-                BondChange::TopUp(_) => &configuration.bond_issuer,
-                BondChange::Withdrawal(_) => &operation.body.account,
-            };
-            signatures.add(signer, digest, &operation.signature);
+            let signer = find_issuer_key(configuration, submission)?.unwrap_or(operation.body.account);
+            signatures.add(&signer, digest, &operation.signature);
         }
         Submission::Change(signed) => configuration.check_signed_change(signed)?,
         Submission::StagedChange(staged) => configuration.check_signed_change(&staged.signed)?,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vireo_crypto::Digest;
 use vireo_protocol::{
-    BondOperation, ChallengeBatch, KeySet, Nullifier, PaymentEffects, Ranking, SignedChange, TradeEffects,
-    VenueId, VenueRevisions,
+    BondOperation, ChallengeBatch, IssuerKeyId, ItemizedSet, KeySet, NettingEffects, NettingSet, Nullifier,
+    PaymentEffects, Ranking, SignedChange, TradeEffects, VenueId, VenueRevisions,
 };
 
 /// A valid submission without its signatures and proof. Only validation constructs one.
@@ -17,9 +17,28 @@ pub(crate) enum Action {
     Evidence(Vec<VerifiedEvidence>),
     Challenges(ChallengeBatch),
     Instructions(VerifiedBatch),
-    Payment { effects: PaymentEffects, expiry_ms: u64 },
-    Bond { operation: BondOperation, digest: Digest },
+    Payment { effects: PaymentEffects, expiry_ms: u64, issuer_key_id: Option<IssuerKeyId> },
+    Bond { operation: BondOperation, digest: Digest, issuer_key_id: Option<IssuerKeyId> },
     Change(Box<SignedChange>),
+    Netting(VerifiedNetting),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct VerifiedNetting {
+    /// Without `refused_sets`, which execution decides.
+    pub effects: NettingEffects,
+    pub sets: VerifiedSets,
+    pub expiry_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum VerifiedSets {
+    /// Each set as a block at ledger time 0 would open it, with the ids of its obligations.
+    Tendered(Vec<(ItemizedSet, Vec<Nullifier>)>),
+    /// Each set of a settlement or a cancellation, with its id.
+    Accepted(Vec<(Arc<NettingSet>, Nullifier)>),
+    /// Each set with its id.
+    Released(Vec<(Arc<ItemizedSet>, Nullifier)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +55,7 @@ pub(crate) struct VerifiedInstruction {
     pub ranking: Ranking,
     /// The evidence weight of a claim, or `None` for a proven instruction.
     pub claim_weight: Option<u16>,
+    pub is_netted: bool,
     pub order_expiry_ms: u64,
     pub date_bound: Option<vireo_protocol::DateBound>,
     pub quote_expiry_ms: u64,

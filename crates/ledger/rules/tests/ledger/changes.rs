@@ -498,3 +498,21 @@ fn refuse_a_certified_block_that_hides_a_sequence() {
         Err(vireo_protocol::ReceiptError::HiddenAccount)
     );
 }
+
+#[test]
+fn keep_freezes_and_replaced_issuer_keys_across_a_restart() {
+    let (mut fixture, account, key) =
+        (Fixture::new(), derive_test_key("dealer-0"), derive_test_key("new key"));
+    let trades = fixture.chain.create_trades(2);
+    fixture.apply_action(ChangeAction::FreezeAccount { account }, &[]);
+    let events = fixture.chain.execute_now(&[fixture.chain.create_batch(&trades[0], Mode::Proven)]);
+    assert_eq!(list_refusals(&events), [Refusal::AccountFrozen]);
+
+    fixture.apply_action(ChangeAction::UnfreezeAccount { account }, &[]);
+    let events = fixture.chain.execute_now(&[fixture.chain.create_batch(&trades[1], Mode::Proven)]);
+    assert!(matches!(events[0], Event::TradeSettled(_)));
+
+    fixture.apply_action(ChangeAction::ReplaceIssuerKey { account: derive_test_key("issuer"), key }, &[key]);
+    let top_up = fixture.chain.builder.create_bond_operation(account, BondChange::TopUp(1));
+    assert_eq!(fixture.chain.execute_now(&[top_up]), []);
+}

@@ -1,6 +1,6 @@
 //! Snapshots of the wire encodings and of everything that a header commits to.
 //!
-//! A change to a value here breaks compatibility with existing networks and stores: see `docs/formats.md`.
+//! A change to a value here breaks compatibility with existing networks and stores: see `docs/reference/formats.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use expect_test::expect;
@@ -76,7 +76,7 @@ fn keep_the_encoding_of_blocks_and_reads() {
         Some(block)
     });
     let block = block.unwrap();
-    let certificate = CertifiedHeader { header: block.header, signatures: vec![(3, Signature([9; 64]))] };
+    let certificate = CertifiedHeader::new(block.header, vec![(3, Signature([9; 64]))]);
     let (key, cursor) = (StateKey::Venue(0), Cursor { stream: Stream::Disputes(1), sequence: 2 });
     let state = StateValues {
         certificate: certificate.clone(),

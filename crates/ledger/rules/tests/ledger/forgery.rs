@@ -13,8 +13,9 @@ use vireo_ledger_rules::{
 };
 use vireo_market::Auction;
 use vireo_protocol::{
-    BondChange, BondOperation, ChallengeBatch, Event, GenesisSpec, InstructionBatch, Mode, Parameters, Party,
-    Payment, PaymentKind, QuorumError, Refusal, ShapeError, Side, Signed, Submission, Trade, TradeError,
+    BatchHints, BondChange, BondOperation, ChallengeBatch, EncodedSubmission, Event, GenesisSpec,
+    InstructionBatch, Mode, Parameters, Party, Payment, PaymentKind, QuorumError, Refusal, ShapeError, Side,
+    Signed, Submission, Trade, TradeError,
 };
 use vireo_prover::{
     PaymentDraft, PayoutDraft, create_evidence_batch, create_payment, derive_trade,
@@ -106,6 +107,49 @@ fn create_funded_chain(network: &mut TestNetwork) -> Chain {
     let deposits: Vec<_> = network.deposits.drain(..).map(Submission::Payment).collect();
     assert_eq!(list_refusals(&execute_submissions(network, &mut chain, &deposits)), []);
     chain
+}
+
+#[test]
+fn give_the_same_digest_and_verdict_whatever_the_hints() {
+    let mut network = list_networks().next().unwrap();
+    let auctions = Vec::from_iter((0..5).map(|index| network.create_bond_auction(&index.to_string())));
+    let (draft, _) = network.create_batch_draft(0, &auctions, Mode::Optimistic);
+    let valid = network.complete_batch(draft.clone());
+    let hinted = draft.into_hinted_batch(&network.configuration, valid.proof.clone(), valid.signature);
+    let right_hints = hinted.hints.clone();
+    assert_eq!(InstructionBatch { hints: BatchHints::default(), ..hinted }, valid);
+    let [mut wrong_change, mut wrong_signature, mut wrong_proof] = [(); 3].map(|()| valid.clone());
+    wrong_proof.proof.0.as_chunks_mut::<32>().0.swap(0, 1);
+    wrong_change.change.swap(0, 1);
+    wrong_signature.instructions[1].trade.order.signature = valid.instructions[0].trade.order.signature;
+    for (batch, is_valid) in
+        [(valid, true), (wrong_change, false), (wrong_signature, false), (wrong_proof, false)]
+    {
+        let plain = EncodedSubmission::new(&Submission::Instructions(batch.clone()));
+        let expected =
+            verify_submissions(&network.configuration, &[plain.decode().unwrap()], &mut network.rng);
+        assert_eq!(expected[0].is_ok(), is_valid);
+        let BatchHints { signatures, trades, change, proof } = right_hints.clone();
+        let misplaced_hints =
+            BatchHints { signatures: trades, trades: change, change: proof, proof: signatures };
+        for hints in
+            [right_hints.clone(), misplaced_hints, BatchHints::compute_with_change(&batch.instructions).0]
+        {
+            let submission = Submission::Instructions(InstructionBatch { hints, ..batch.clone() });
+            let hinted = EncodedSubmission::new(&submission);
+            assert_eq!((hinted.compute_digest(), &hinted.remove_hints()), (plain.compute_digest(), &plain));
+            assert_eq!(hinted.decode().unwrap(), submission);
+            assert_eq!(verify_submissions(&network.configuration, &[submission], &mut network.rng), expected);
+            for length in 0..hinted.0.len() - plain.0.len() + 2 {
+                assert!(EncodedSubmission(hinted.0.slice(..length)).decode().is_err());
+            }
+        }
+        let hints =
+            BatchHints { trades: vec![Default::default(); plain.0.len() / 32 + 1], ..Default::default() };
+        let oversized =
+            EncodedSubmission::new(&Submission::Instructions(InstructionBatch { hints, ..batch }));
+        assert!(oversized.decode().is_err());
+    }
 }
 
 #[test]
@@ -470,7 +514,13 @@ fn require_the_right_signer_of_each_operation() {
     let (deposit, account) = (network.deposits[0].clone(), derive_test_key("client-0"));
     for signer in ["client-0", "issuer", "client-1"] {
         let create_bond_operation = |change| {
-            let body = BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: 1 };
+            let body = BondOperation {
+                account,
+                change,
+                operation_tag: Digest::default(),
+                expiry_ms: 1,
+                issuer_revision: 0,
+            };
             Submission::Bond(Signed {
                 body,
                 signature: sign_digest(signer, &body.compute_digest(&network_id)),
@@ -508,7 +558,8 @@ fn refuse_the_identity_key_for_which_anyone_can_sign() {
     let mut identity = [0; 32];
     identity[0] = 1;
     let (account, change) = (PublicKey(identity), BondChange::Withdrawal(1));
-    let body = BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: 1 };
+    let body =
+        BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: 1, issuer_revision: 0 };
     let signature = Signature([identity, [0; 32]].concat().try_into().unwrap());
     let result = verify_submission(&mut TestNetwork::default(), Submission::Bond(Signed { body, signature }));
     assert_eq!(result, Err(ValidationError::InvalidSignature));

@@ -122,7 +122,7 @@ fn check_the_structure_of_a_batch() {
         };
         check(claim, &enlarge_batch, expected);
     }
-    for (evidence_weight, is_valid) in [(0, false), (3, false), (4, true), (64, true), (65, false)] {
+    for (evidence_weight, is_valid) in [(0, false), (3, false), (4, true), (128, true), (129, false)] {
         let expected = describe_count("quotes in evidence_weight").filter(|_| !is_valid);
         check(claim, &|batch| batch.instructions[0].backing = Backing::Claim { evidence_weight }, expected);
     }
@@ -251,5 +251,27 @@ fn check_the_structure_of_disputes_and_bond_operations() {
     for change in [BondChange::TopUp(0), BondChange::Withdrawal(0)] {
         let operation = chain.builder.create_bond_operation(account, change);
         assert_eq!(find_error(&chain, &operation), describe_error(ValidationError::ZeroBondAmount));
+    }
+}
+
+#[test]
+fn limit_the_quotes_of_a_trade_by_the_version_of_the_rules() {
+    for (version, max_count) in [(2, 64), (3, MAX_QUOTES_PER_ORDER)] {
+        let mut chain = Chain::with_genesis(|spec| spec.version = version);
+        let trade = chain.create_trade();
+        for (quote_count, is_valid) in [(max_count, true), (max_count + 1, false)] {
+            let mut decision = chain.builder.create_decision(&trade);
+            decision.rivals = vec![Commitment::default(); quote_count - 1];
+            let evidence = chain.builder.create_evidence(0, vec![(Nullifier([0; 32]), decision)]);
+            let mut claim = chain.create_batch(&trade, Mode::Optimistic);
+            let Submission::Instructions(batch) = &mut claim else { unreachable!() };
+            batch.instructions[0].backing = Backing::Claim { evidence_weight: quote_count as u16 };
+
+            let errors = [evidence, claim].map(|submission| find_error(&chain, &submission));
+
+            let expected = ["rivals", "quotes in evidence_weight"]
+                .map(|field| describe_count(field).filter(|_| !is_valid));
+            assert_eq!(errors, expected, "version {version}, quote_count {quote_count}");
+        }
     }
 }

@@ -25,6 +25,7 @@ impl BlockProofs {
     pub fn is_input_of(&self, header: &Header, network_id: &NetworkId) -> bool {
         let digests = self.submissions.iter().map(EncodedSubmission::compute_digest);
         self.block.compute_digest(network_id) == header.block_digest
+            && !self.submissions.iter().any(EncodedSubmission::has_hints)
             && digests.eq(self.block.submissions.iter().copied())
     }
 }
@@ -94,4 +95,37 @@ pub enum HistoryMessage {
 
 impl Message for HistoryMessage {
     const CHANNEL: Channel = Channel::History;
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_protocol::{BatchHints, InstructionBatch, Mode, Parameters, Submission};
+    use vireo_prover::testing::{TestNetwork, create_genesis_spec};
+
+    use super::*;
+    use crate::test_support::{TestHints, certify_replacement, create_blocks};
+
+    #[test]
+    fn keep_decoding_hints_out_of_stored_history() {
+        let mut network = TestNetwork::new(create_genesis_spec(Parameters::default()));
+        let auctions = [network.create_bond_auction("order")];
+        let (draft, _) = network.create_batch_draft(0, &auctions, Mode::Optimistic);
+        let batch = network.complete_batch(draft);
+        let hints = BatchHints::compute_with_change(&batch.instructions).0;
+        let [plain, hinted] = [BatchHints::default(), hints].map(|hints| {
+            EncodedSubmission::new(&Submission::Instructions(InstructionBatch { hints, ..batch.clone() }))
+        });
+        let candidate =
+            crate::parse_submission(&network.configuration, &TestHints::default(), &hinted).unwrap();
+        assert_eq!((candidate.digest, &candidate.encoded), (plain.compute_digest(), &plain));
+
+        let network_id = network.configuration.get_network_id();
+        let block = Block { submissions: vec![candidate.digest], ..(*create_blocks(1).1[0].1).clone() };
+        let mut header = certify_replacement(|_| ())[0].certificate.header;
+        header.block_digest = block.compute_digest(network_id);
+        for (encoded, expected) in [(plain, true), (hinted, false)] {
+            let proofs = BlockProofs { block: block.clone(), submissions: vec![encoded] };
+            assert_eq!(proofs.is_input_of(&header, network_id), expected);
+        }
+    }
 }

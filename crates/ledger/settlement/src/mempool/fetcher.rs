@@ -116,8 +116,13 @@ impl Fetcher {
         self.schedule.first().map(|&(request_at_ms, _)| request_at_ms)
     }
 
-    /// Returns the due requests by peer. Each retry goes to the next holder.
-    pub fn take_requests(&mut self, now_ms: u64, certified_height: u64) -> BTreeMap<NodeIndex, Vec<Digest>> {
+    /// Returns the due requests by peer. Each retry goes to the next holder that is not in `silent_peers`.
+    pub fn take_requests(
+        &mut self,
+        now_ms: u64,
+        certified_height: u64,
+        silent_peers: NodeSet,
+    ) -> BTreeMap<NodeIndex, Vec<Digest>> {
         let mut requests = BTreeMap::<NodeIndex, Vec<Digest>>::new();
         while let Some(&(request_at_ms, digest)) = self.schedule.first()
             && request_at_ms <= now_ms
@@ -133,7 +138,8 @@ impl Fetcher {
             // The holders known here may all be faulty, but 6 correct nodes hold a finalized submission.
             let is_finalized = matches!(missing.requirement, Some(Requirement::Finalized { .. }));
             let sources = if is_finalized { NodeSet::from_peers_of(self.own_index) } else { missing.holders };
-            if let Some(source) = sources.iter_after(missing.last_source).next() {
+            let mut sources = sources.iter_after(missing.last_source);
+            if let Some(source) = sources.find(|&source| !silent_peers.contains(source)) {
                 missing.last_source = source;
                 requests.entry(source).or_default().push(digest);
             }

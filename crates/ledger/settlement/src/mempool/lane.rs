@@ -1,12 +1,15 @@
-//! The four classes of submission, each with its own share of the queue, the memory and every block.
+//! The five classes of submission, each with its own share of the queue, the memory and every block.
 
 use vireo_crypto::PublicKey;
-use vireo_protocol::{Nullifier, Submission, limits::MAX_SUBMISSION_BYTES};
+use vireo_protocol::{
+    Nullifier, Submission,
+    limits::{MAX_NETTING_BYTES, MAX_SUBMISSION_BYTES},
+};
 
 const MIB: usize = 1 << 20;
 
 /// The order of the variants is the order of verification, and of execution within a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Lane {
     Evidence,
@@ -14,10 +17,13 @@ pub enum Lane {
     /// Payments, bond operations and changes. They precede instructions, which may spend a split of the same block.
     Operations,
     Instructions,
+    /// It comes last and is small, so that net settlement delays no immediate trade.
+    Netting,
 }
 
 impl Lane {
-    pub const ALL: [Self; 4] = [Self::Evidence, Self::Challenges, Self::Operations, Self::Instructions];
+    pub const ALL: [Self; 5] =
+        [Self::Evidence, Self::Challenges, Self::Operations, Self::Instructions, Self::Netting];
 
     /// The most submissions of one lane in a block.
     pub const MAX_BLOCK_COUNT: usize = 512;
@@ -27,6 +33,7 @@ impl Lane {
             Submission::Evidence(_) => Self::Evidence,
             Submission::Challenges(_) => Self::Challenges,
             Submission::Instructions(_) => Self::Instructions,
+            Submission::Netting(_) => Self::Netting,
             Submission::Payment(_)
             | Submission::Bond(_)
             | Submission::Change(_)
@@ -43,6 +50,7 @@ impl Lane {
     fn get_block_limit(self) -> usize {
         match self {
             Self::Challenges => MIB / 2,
+            Self::Netting => MAX_NETTING_BYTES,
             Self::Evidence | Self::Instructions | Self::Operations => MAX_SUBMISSION_BYTES,
         }
     }
@@ -50,7 +58,7 @@ impl Lane {
     /// Returns the unverified bytes at which the lane refuses an unknown client. See [`super::Admission`].
     pub(super) fn get_queue_limit(self) -> usize {
         match self {
-            Self::Evidence => 16 * MIB,
+            Self::Evidence | Self::Netting => 16 * MIB,
             Self::Challenges | Self::Operations => 4 * MIB,
             Self::Instructions => 32 * MIB,
         }
@@ -62,7 +70,7 @@ impl Lane {
     }
 }
 
-/// What earns a dispute its deadline's rank in a block, once for each block.
+/// What earns a dispute its deadline's rank in a block, or a netting submission its turn, once for each block.
 ///
 /// One move has any number of valid variants, which would otherwise displace every dispute with a later deadline.
 /// A subject costs its holder a trade or a bond account.
@@ -72,6 +80,8 @@ pub enum DisputeSubject {
     Claim(Nullifier),
     /// The signer of challenges. Their claims are no subjects, since its bond need not cover them all.
     Challenger(PublicKey),
+    /// The signer of a netting submission, so that one member's backlog does not fill each block's small share.
+    NettingSigner(PublicKey),
 }
 
 /// What a block has used of each lane's share.

@@ -3,15 +3,20 @@ use vireo_protocol::{ChallengeBatch, Nullifier, Signed};
 
 use super::{
     fetcher::{FETCH_DELAY_MS, FETCH_RETRY_MS, FETCH_TIMEOUT_MS, MAX_MISSING_PER_PEER},
-    queue::{PENALTY_MS, ROUND_INTERVAL_MS, ROUND_PACING, STANDBY_DELAY_MS},
+    queue::{MAX_UNANNOUNCED_STANDBY_MS, PENALTY_MS},
+    verifier_selector::STANDBY_DELAY_MS,
     *,
 };
-use crate::test_support::{TestHints, create_candidate, create_digest, create_genesis, create_node_key};
+use crate::{
+    pacing::{MAX_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS},
+    test_support::{TestHints, create_candidate, create_digest, create_genesis, create_node_key},
+};
 
 const CLIENT: Source = Source::KnownClient(PublicKey([1; 32]));
 const PEER: Source = Source::Peer(PublicKey([2; 32]));
 const BUSY: SubmitStatus = SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS };
 const MIB: usize = 1 << 20;
+const ROUND_INTERVAL_MS: u64 = MIN_BLOCK_INTERVAL_MS;
 
 fn create_mempool() -> Mempool {
     Mempool::new(0, 1, 0)
@@ -35,8 +40,7 @@ fn run_rounds(mempool: &mut Mempool, now_ms: u64) -> Vec<Digest> {
         let derive = |item: &RoundItem| {
             (item.digest, Ok(derive_submission_unchecked(&create_genesis(), &item.submission).unwrap()))
         };
-        let records =
-            mempool.finish_round(now_ms, round.is_dispute, round.items.iter().map(derive).collect());
+        let records = mempool.finish_round(now_ms, round.kind, round.items.iter().map(derive).collect());
         digests.extend(records.iter().map(|record| record.digest));
     }
     digests
@@ -135,20 +139,18 @@ fn batch_submissions_into_paced_rounds() {
 }
 
 #[test]
-fn space_rounds_by_their_size_and_duration() {
-    let (min_ms, max_ms) = (ROUND_PACING.min_interval_ms, ROUND_PACING.max_interval_ms);
-    for (byte_count, duration_ms, expected_ms) in [
-        (100, 0, ROUND_INTERVAL_MS),
-        (MIB / 8, 0, min_ms),
-        (MIB / 8, 60, 60),
-        (MIB / 8, 900, max_ms),
-        (MIB, 900, 0),
+fn space_rounds_by_the_cpu_pressure_unless_they_are_full() {
+    for (byte_count, pressure, expected_ms) in [
+        (100, CpuPressure::NONE, ROUND_INTERVAL_MS),
+        (MIB / 8, CpuPressure::from_percent(50), 60),
+        (MIB / 8, CpuPressure::MAX, MAX_BLOCK_INTERVAL_MS),
+        (MIB, CpuPressure::MAX, 0),
     ] {
         let mut mempool = create_mempool();
+        mempool.set_cpu_pressure(pressure);
         mempool.admit(0, CLIENT, create_candidate(0));
-        let digest = mempool.take_round(0).unwrap().items[0].digest;
+        assert_eq!(run_rounds(&mut mempool, 0).len(), 1);
         mempool.admit(0, CLIENT, create_ranked(1, Lane::Instructions, 0, byte_count));
-        mempool.finish_round(duration_ms, false, vec![(digest, Err(InvalidReason::InvalidProof))]);
         assert_eq!(mempool.get_next_deadline_ms(), Some(expected_ms));
     }
 }
@@ -173,10 +175,28 @@ fn propose_no_instructions_before_an_earlier_payment_that_a_quorum_has_stored() 
 fn verify_disputes_while_every_general_worker_is_busy() {
     let mut mempool = create_mempool();
     (0..3).for_each(|index| mempool.admit(0, CLIENT, create_ranked(index, Lane::Instructions, 0, MIB)));
-    assert!(!mempool.take_round(0).unwrap().is_dispute);
+    assert_eq!(mempool.take_round(0).unwrap().kind, RoundKind::General);
     assert!(mempool.take_round(0).is_none());
     mempool.admit(0, CLIENT, create_ranked(9, Lane::Evidence, 0, 100));
-    assert!(mempool.take_round(0).unwrap().is_dispute);
+    assert_eq!(mempool.take_round(0).unwrap().kind, RoundKind::Dispute);
+}
+
+#[test]
+fn verify_trades_at_once_beside_a_backlog_of_netting_that_waits_for_cpu_time() {
+    let mut mempool = create_mempool();
+    mempool.queue.cpu_pressure = vireo_runtime::CpuPressure::MAX;
+    let netting = [0, 1, 2].map(|index| create_ranked(index, Lane::Netting, 0, MIB / 2));
+    let trade = create_ranked(3, Lane::Instructions, 0, MIB);
+    let (netting_digests, trade_digest) =
+        (netting.each_ref().map(|candidate| candidate.digest), trade.digest);
+    netting.into_iter().chain([trade]).for_each(|candidate| mempool.admit(0, CLIENT, candidate));
+
+    assert_eq!(run_rounds(&mut mempool, 0), [trade_digest, netting_digests[0]]);
+    assert_eq!(run_rounds(&mut mempool, 300), []);
+    // One that 11 other nodes have verified can be in the next block.
+    (1..=11).for_each(|peer| mempool.add_holder(300, netting_digests[2], peer));
+    assert_eq!(run_rounds(&mut mempool, 300), [netting_digests[2]]);
+    assert_eq!(run_rounds(&mut mempool, 350), [netting_digests[1]]);
 }
 
 #[test]
@@ -211,7 +231,11 @@ fn throttle_the_source_of_an_invalid_submission() {
     let mut mempool = create_mempool();
     mempool.admit(0, CLIENT, create_candidate(0));
     let digest = mempool.take_round(0).unwrap().items[0].digest;
-    assert!(mempool.finish_round(0, false, vec![(digest, Err(InvalidReason::InvalidProof))]).is_empty());
+    assert!(
+        mempool
+            .finish_round(0, RoundKind::General, vec![(digest, Err(InvalidReason::InvalidProof))])
+            .is_empty()
+    );
     mempool.admit(PENALTY_MS - 1, CLIENT, create_candidate(1));
     mempool.admit(PENALTY_MS, CLIENT, create_candidate(1));
     assert_eq!(
@@ -252,23 +276,32 @@ fn fetch_an_announced_submission_from_each_holder_in_turn() {
     let mut mempool = create_mempool();
     let digest = create_digest(0);
     [3, 7].into_iter().for_each(|peer| mempool.add_holder(0, digest, peer));
-    assert!(mempool.take_requests(FETCH_DELAY_MS - 1).is_empty());
+    assert!(mempool.take_requests(FETCH_DELAY_MS - 1, NodeSet::default()).is_empty());
     for (retry_index, peer) in (0..).zip([3, 7, 3]) {
-        let requests = mempool.take_requests(FETCH_DELAY_MS + retry_index * FETCH_RETRY_MS);
+        let requests =
+            mempool.take_requests(FETCH_DELAY_MS + retry_index * FETCH_RETRY_MS, NodeSet::default());
         assert_eq!(requests, BTreeMap::from([(peer, vec![digest])]));
     }
-    assert!(mempool.take_requests(FETCH_TIMEOUT_MS).is_empty());
+    assert!(mempool.take_requests(FETCH_TIMEOUT_MS, NodeSet::default()).is_empty());
     assert_eq!(mempool.get_next_deadline_ms(), None);
+}
+
+#[test]
+fn fetch_nothing_from_a_silent_peer() {
+    let mut mempool = create_mempool();
+    mempool.mark_finalized(0, 1, &[create_digest(0)]);
+    let requests = mempool.take_requests(0, NodeSet::ALL.filter(|peer| peer <= 4));
+    assert_eq!(Vec::from_iter(requests.into_keys()), [5]);
 }
 
 #[test]
 fn fetch_a_finalized_submission_until_its_height_is_certified() {
     let mut mempool = create_mempool();
     mempool.mark_finalized(0, 1, &[create_digest(0)]);
-    assert_eq!(mempool.take_requests(0).len(), 1);
-    assert_eq!(mempool.take_requests(10 * FETCH_TIMEOUT_MS).len(), 1);
+    assert_eq!(mempool.take_requests(0, NodeSet::default()).len(), 1);
+    assert_eq!(mempool.take_requests(10 * FETCH_TIMEOUT_MS, NodeSet::default()).len(), 1);
     mempool.set_certified_height(1);
-    assert!(mempool.take_requests(20 * FETCH_TIMEOUT_MS).is_empty());
+    assert!(mempool.take_requests(20 * FETCH_TIMEOUT_MS, NodeSet::default()).is_empty());
 }
 
 #[test]
@@ -276,7 +309,7 @@ fn bound_what_one_peer_announces_or_pushes() {
     let mut mempool = create_mempool();
     (0..2 * MAX_MISSING_PER_PEER as u64).for_each(|index| mempool.add_holder(0, create_digest(index), 1));
     mempool.add_holder(0, create_digest(u64::MAX), 2);
-    let requests = mempool.take_requests(FETCH_DELAY_MS);
+    let requests = mempool.take_requests(FETCH_DELAY_MS, NodeSet::default());
     assert_eq!((requests[&1].len(), requests[&2].len()), (MAX_MISSING_PER_PEER, 1));
 
     mempool.admit(0, PEER, create_candidate(0));
@@ -299,7 +332,7 @@ fn keep_a_submission_until_it_is_certified_or_expires() {
     assert_eq!(mempool.get_lowest_sequence(), 0);
 
     mempool.set_certified_height(height);
-    assert_eq!((mempool.get_lowest_sequence(), mempool.lane_bytes), (3, [0; 4]));
+    assert_eq!((mempool.get_lowest_sequence(), mempool.lane_bytes), (3, [0; 5]));
     mempool.take_replies();
     mempool.admit(0, CLIENT, create_candidate(0));
     assert_eq!(list_statuses(&mut mempool), [SubmitStatus::Stored]);
@@ -308,16 +341,38 @@ fn keep_a_submission_until_it_is_certified_or_expires() {
 
 #[test]
 fn stand_by_until_eleven_announcements_or_the_delay() {
-    for (announcement_count, expected_start_ms, is_attested) in [(11, 1, true), (10, STANDBY_DELAY_MS, false)]
-    {
+    for (announcement_count, announced_ms, expected_start_ms, is_attested) in [
+        (11, 1, 1, true),
+        (10, 0, STANDBY_DELAY_MS, false),
+        (6, 600, 900 + STANDBY_DELAY_MS, false),
+        (5, 0, MAX_UNANNOUNCED_STANDBY_MS, false),
+    ] {
         let mut mempool = create_mempool();
         (1..16).for_each(|peer| mempool.verifier_selector.record_announcement(0, peer));
         let digest = Digest([0; 32]);
         mempool.admit(0, CLIENT, Candidate { digest, ..create_ranked(0, Lane::Instructions, 0, 1) });
-        assert!(mempool.take_round(0).is_none());
-        (1..=announcement_count).for_each(|peer| mempool.add_holder(1, digest, peer));
+        assert!(mempool.take_round(announced_ms).is_none());
+        (1..=announcement_count).for_each(|peer| mempool.add_holder(announced_ms, digest, peer));
         let take_round = |now_ms| Some((now_ms, mempool.take_round(now_ms)?.items[0].is_attested));
-        assert_eq!((1..1_000).find_map(take_round), Some((expected_start_ms, is_attested)));
+        assert_eq!((announced_ms..3_000).find_map(take_round), Some((expected_start_ms, is_attested)));
+    }
+}
+
+#[test]
+fn leave_late_verifiers_to_the_earlier_substitutes_under_cpu_pressure() {
+    // Node 0 is last in the order, after the substitutes 12 to 15.
+    for (holders, expected_start_ms) in [
+        (vec![1, 2, 3, 4, 5, 6], STANDBY_DELAY_MS),
+        (vec![1, 2, 3, 4, 5, 6, 7], 2 * STANDBY_DELAY_MS),
+        (vec![1, 2, 3, 4, 5, 6, 12, 13, 14, 15], STANDBY_DELAY_MS),
+    ] {
+        let (mut mempool, digest) = (create_mempool(), Digest([0; 32]));
+        mempool.set_cpu_pressure(CpuPressure::MAX);
+        (1..16).for_each(|peer| mempool.verifier_selector.record_announcement(0, peer));
+        mempool.admit(0, CLIENT, Candidate { digest, ..create_ranked(0, Lane::Instructions, 0, 1) });
+        holders.iter().for_each(|&peer| mempool.add_holder(0, digest, peer));
+        let start_ms = (0..3_000).find(|&now_ms| mempool.take_round(now_ms).is_some());
+        assert_eq!(start_ms, Some(expected_start_ms), "holders {holders:?}");
     }
 }
 
@@ -327,6 +382,7 @@ fn propose_a_later_dispute_before_the_variants_of_an_earlier_one() {
         [
             (Lane::Evidence, DisputeSubject::Claim(Nullifier([byte; 32]))),
             (Lane::Challenges, DisputeSubject::Challenger(PublicKey([byte; 32]))),
+            (Lane::Netting, DisputeSubject::NettingSigner(PublicKey([byte; 32]))),
         ]
     };
     for ((lane, early_subject), (_, late_subject)) in list_subjects(1).into_iter().zip(list_subjects(2)) {
@@ -359,7 +415,7 @@ fn verify_what_ten_nodes_announce_and_propose_however_often() {
         mempool.admit(0, PEER, create_candidate(0));
         assert!(!mempool.take_round(0).unwrap().items[0].is_attested);
 
-        mempool.finish_round(0, false, vec![(digest, Err(InvalidReason::InvalidProof))]);
+        mempool.finish_round(0, RoundKind::General, vec![(digest, Err(InvalidReason::InvalidProof))]);
         assert!(mempool.mark_synced(0, vec![digest]).is_empty());
         assert_eq!(mempool.check_availability(&[digest]), Availability::Pending);
     }
@@ -445,7 +501,7 @@ fn charge_an_account_for_no_forgery_and_keep_its_challenges_that_a_block_names()
     let forgeries = mempool.take_round(0).unwrap().items;
     assert_eq!(forgeries.len(), 4);
     let results = forgeries.iter().map(|item| (item.digest, Err(InvalidReason::InvalidSignature)));
-    mempool.finish_round(0, true, results.collect());
+    mempool.finish_round(0, RoundKind::Dispute, results.collect());
     assert_eq!(submit_challenge_burst(&mut mempool, 100, false), 2);
 
     let named = create_large_challenge(4, 100);

@@ -44,6 +44,7 @@ impl Access {
         let configuration = shared.latest.get_configuration();
         self.listed_keys.contains(peer)
             || configuration.is_node_key(peer)
+            || configuration.get_accounts().find_current_issuer(peer).is_some()
             || self.sponsorships.lock().sponsors_by_peer.contains_key(peer)
             || self.permits_blocks(shared, peer)
     }

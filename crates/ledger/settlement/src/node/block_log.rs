@@ -36,7 +36,8 @@ impl BlockLog {
                 Entry::Votes(votes) => latest_votes = votes,
             }
             anyhow::Ok(())
-        })?;
+        })?
+        .recycle_segments()?;
         Ok((Self { log }, blocks, latest_votes))
     }
 

@@ -47,7 +47,7 @@ use super::{
 use crate::{IDLE_BLOCK_INTERVAL_MS, Input, NodeIndex, chain::ChainBase};
 
 pub(super) type Context = commonware_runtime::tokio::Context;
-pub(super) type Scheme = simplex::scheme::ed25519::Scheme;
+pub(super) type Scheme = super::vote_scheme::VoteScheme;
 pub(super) type BlockDigest = commonware_cryptography::blake3::Digest;
 pub(super) type Vote = types::Vote<Scheme, BlockDigest>;
 pub(super) type Certificate = types::Certificate<Scheme, BlockDigest>;
@@ -104,7 +104,6 @@ pub(super) struct Committee {
     /// The block from which the epoch starts.
     base_digest: Digest,
     private_key: ed25519::PrivateKey,
-    pub own_key: PublicKey,
     /// By node index. Simplex numbers its participants in key order.
     pub members: Vec<(PublicKey, ed25519::PublicKey)>,
     pub scheme: Scheme,
@@ -126,19 +125,11 @@ impl Committee {
         let members =
             configuration.settlement_nodes.iter().map(convert_key).collect::<anyhow::Result<Vec<_>>>()?;
         let participants = Set::from_iter_dedup(members.iter().map(|(_, key)| key.clone()));
-        let scheme = Scheme::signer(&namespace, participants, private_key.clone())
+        let scheme = Scheme::new(&namespace, participants, private_key.clone())
             .context("the node's key is not among the settlement nodes")?;
         let (epoch, base_digest) =
             (Epoch::new(epoch_number.into()), ChainBase::from_configuration(configuration).digest);
-        Ok(Self {
-            namespace,
-            epoch,
-            base_digest,
-            private_key,
-            own_key: signing_key.get_public_key(),
-            members,
-            scheme,
-        })
+        Ok(Self { namespace, epoch, base_digest, private_key, members, scheme })
     }
 
     pub fn find_index(&self, key: &ed25519::PublicKey) -> Option<NodeIndex> {
@@ -358,11 +349,13 @@ impl Reporter for Application {
         match activity {
             Activity::Notarize(vote) => registry.add_vote(Vote::Notarize(vote)),
             Activity::Nullify(vote) => {
-                let view = vote.view();
-                registry.add_vote(Vote::Nullify(vote));
-                if registry.should_join_nullification(view) {
-                    self.clock.view_timer.expire_view(view.get());
+                let (view, vote) = (vote.view().get(), Vote::Nullify(vote));
+                if let Some(voter) = registry.find_signer(&vote)
+                    && self.clock.view_timer.can_expire(view)
+                {
+                    self.send_event(Event::Input(Input::NullifyVote { view, voter }));
                 }
+                registry.add_vote(vote);
             }
             Activity::Finalize(vote) => registry.add_vote(Vote::Finalize(vote)),
             Activity::Notarization(notarization) => {

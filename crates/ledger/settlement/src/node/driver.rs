@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vireo_crypto::Digest;
-use vireo_runtime::{Job, Probe, WallClock, Workers};
+use vireo_runtime::{Job, Probe, WallClock, Workers, measure_cpu_pressure};
 
 use super::{Shared, consensus::BlockDigest, metrics::NodeMetrics};
 use crate::{BlockLogCommand, Command, Effects, Input, Now, Replica, StoreCommand, SubmissionLogCommand};
@@ -97,6 +97,7 @@ impl Driver {
                 }
                 self.replica.handle_input(now, input, &mut effects);
             }
+            self.replica.set_cpu_pressure(measure_cpu_pressure());
             self.replica.advance(now, &mut effects);
             self.apply_effects(effects, &workers, &mut pending_request);
 

@@ -21,8 +21,14 @@ use vireo_runtime::{Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::Store;
 
 use super::{
-    Node, changes::stand_by, clock_steps::ClockStepFilter, consensus, consensus_clock::ConsensusContext,
-    journal_storage::JournalStorage, snapshot_sync::import_snapshot, store_writer::OpenStore,
+    Node,
+    clock_steps::ClockStepFilter,
+    consensus,
+    consensus_clock::ConsensusContext,
+    journal_storage::JournalStorage,
+    snapshot_download::{SnapshotProgress, import_snapshot},
+    standby::stand_by,
+    store_writer::OpenStore,
 };
 
 pub(super) const LEDGER_DIRECTORY: &str = "ledger";
@@ -114,7 +120,9 @@ impl<'a> Process<'a> {
             configuration.list_epochs().iter().any(|epoch| epoch.settlement_nodes.contains(&key))
         };
         let ledger_directory = config.data_directory.join(LEDGER_DIRECTORY);
-        let (mut has_fetched_changes, mut needs_snapshot) = (false, config.start_from_snapshot);
+        let (mut has_fetched_changes, mut needs_snapshot) =
+            (false, config.start_from_snapshot.unwrap_or(true));
+        let snapshot_progress = SnapshotProgress::register();
         while self.stop.has_changed().is_ok() {
             let (configuration, stop) = (config.load_configuration()?, self.stop.clone());
             let signing_key = &self.signing_key;
@@ -128,14 +136,16 @@ impl<'a> Process<'a> {
                     count >= SETTLEMENT_QUORUM
                 });
             } else if !needs_snapshot || Store::exists(&ledger_directory) {
+                snapshot_progress.set_ratio(1.0);
                 self.run_epoch(configuration)?;
             } else if std::mem::replace(&mut has_fetched_changes, true) {
                 needs_snapshot = false;
                 import_snapshot(
-                    &ledger_directory,
-                    &configuration,
+                    config,
                     signing_key,
-                    config.load_addresses()?.rpc,
+                    configuration,
+                    &ledger_directory,
+                    &snapshot_progress,
                     stop,
                 )?;
             } else {

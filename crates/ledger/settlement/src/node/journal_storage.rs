@@ -87,7 +87,8 @@ impl JournalStorage {
                 JournalEntry::Removal { name } => blobs.remove(&name),
             };
             anyhow::Ok(())
-        })?;
+        })?
+        .recycle_segments()?;
         Ok(Self(Arc::new(Mutex::new(State { log, blobs, last_sequence }))))
     }
 

@@ -96,6 +96,11 @@ impl NodeMetrics {
         let committee_height = heights.iter().nth_back(SETTLEMENT_FAULT_BOUND).copied().unwrap_or(0);
         let lag = committee_height.saturating_sub(shared.get_certified_height());
         report.add_gauge("vireo_consensus_view", "The highest view that the node has seen", self.view);
+        report.add_gauge(
+            "vireo_consensus_voting",
+            "1 once the node votes, which precedes its backfill",
+            shared.is_voting(),
+        );
         report.add_gauge("vireo_consensus_peers", "The peers that have reported within 3 s", heights.len());
         report.add_gauge("vireo_consensus_lag_blocks", "How far six peers are ahead of the node", lag);
         report.add_histograms(

@@ -21,13 +21,16 @@ mod metrics;
 mod participation;
 mod reads;
 mod router;
-mod snapshot_sync;
+mod snapshot_download;
+mod snapshot_server;
+mod standby;
 mod startup;
 mod stopped_node;
 mod store_writer;
 mod submission_log;
 mod view_timer;
 mod vote_registry;
+mod vote_scheme;
 
 use std::{
     collections::HashSet,
@@ -64,7 +67,7 @@ use self::{
     participation::Participation,
     reads::ReadServices,
     router::Router,
-    snapshot_sync::SnapshotServer,
+    snapshot_server::SnapshotServer,
     store_writer::OpenStore,
     submission_log::SubmissionLog,
     view_timer::ViewTimer,

@@ -18,7 +18,7 @@ use super::{
     changes::request_changes,
     ingress::Ingress,
     reads::{Read, ReadServices},
-    snapshot_sync::SnapshotServer,
+    snapshot_server::SnapshotServer,
 };
 use crate::{Input, NodeIndex, PeerMessage, Source, VoteReport, history::HistoryService};
 
@@ -70,9 +70,8 @@ impl Router {
             (Channel::Status, _) => {
                 envelope.decode::<StatusRequest>()?;
                 let status = Status {
-                    is_ready: shared.is_ready(),
-                    height: Some(shared.get_certified_height()),
                     abstention: *shared.abstention.lock(),
+                    ..Status::new(shared.is_ready(), Some(shared.get_certified_height()))
                 };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }

@@ -100,7 +100,8 @@ impl SubmissionLog {
                 }
             }
             anyhow::Ok(())
-        })?;
+        })?
+        .recycle_segments()?;
         let pending = Arc::new(PendingProofs { index: RwLock::new(index), log: log.get_reader() });
         Ok(Self { network_id, log, pending, max_sequence, prune_points: VecDeque::new(), pruned_height: 0 })
     }

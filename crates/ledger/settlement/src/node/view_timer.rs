@@ -25,6 +25,12 @@ impl ViewTimer {
         (view > state.0).then(|| *state = (view, Stage::Running)).is_some()
     }
 
+    /// Returns whether [`Self::expire_view`] would have an effect, now or once Simplex enters `view`.
+    pub fn can_expire(&self, view: u64) -> bool {
+        let state = self.state.lock();
+        view > state.0 || *state == (view, Stage::Running)
+    }
+
     /// Has no effect on a view that Simplex has left, or a second time.
     pub fn expire_view(&self, view: u64) {
         let mut state = self.state.lock();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use commonware_codec::{Decode as _, DecodeExt as _, Encode as _};
-use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _, types::View};
+use commonware_consensus::{Epochable as _, Viewable, simplex::types::Attributable as _};
 use commonware_cryptography::{
     certificate::{Scheme as _, Verifier as _},
     ed25519,
@@ -12,7 +12,7 @@ use commonware_cryptography::{
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Quorum as _;
 use parking_lot::Mutex;
-use vireo_protocol::limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT};
+use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
 
 use super::consensus::{BlockDigest, Certificate, Committee, Finalization, Vote};
 use crate::{
@@ -62,7 +62,7 @@ impl VoteRegistry {
     }
 
     /// Returns `None` for a vote of another epoch, which the block log holds after a handover.
-    fn find_signer(&self, vote: &Vote) -> Option<NodeIndex> {
+    pub fn find_signer(&self, vote: &Vote) -> Option<NodeIndex> {
         if vote.epoch() != self.committee.epoch {
             return None;
         }
@@ -106,16 +106,6 @@ impl VoteRegistry {
             .filter(|(_, vote)| !vote.as_ref().is_some_and(has_left_view))
             .map(|((_, key), _)| key.clone())
             .collect()
-    }
-
-    /// Returns whether six peers, and not yet this node, have voted to nullify `view`. The correct nodes can then not
-    /// finalize it alone, so waiting for its timeout gains nothing.
-    pub fn should_join_nullification(&self, view: View) -> bool {
-        let state = self.state.lock();
-        let mut voters = (self.committee.members.iter().zip(&state.votes))
-            .filter(|(_, vote)| matches!(vote, Some(Vote::Nullify(vote)) if vote.view() == view));
-        voters.clone().count() > SETTLEMENT_FAULT_BOUND
-            && voters.all(|((key, _), _)| *key != self.committee.own_key)
     }
 
     pub fn get_highest_finalization(&self) -> Option<Finalization> {
@@ -188,7 +178,7 @@ impl VoteRegistry {
 mod tests {
     use commonware_consensus::{
         simplex::types::{Nullification, Nullify},
-        types::{Epoch, Round},
+        types::{Epoch, Round, View},
     };
     use commonware_utils::iter::NonEmpty;
 
@@ -245,16 +235,6 @@ mod tests {
             Vec::from_iter(peers.iter().filter_map(|key| registry.committee.find_index(key))),
             [14, 15]
         );
-    }
-
-    #[test]
-    fn join_a_nullification_from_the_sixth_vote_until_the_own() {
-        let registry = create_registry(6, EncodedVotes::default());
-        let is_joined = |&signer: &NodeIndex| {
-            registry.add_vote(Vote::Nullify(sign_nullify(signer, 7)));
-            registry.should_join_nullification(View::new(7))
-        };
-        assert_eq!(Vec::from_iter((0..8).filter(is_joined)), [5]);
     }
 
     #[test]

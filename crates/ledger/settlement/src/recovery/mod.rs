@@ -364,7 +364,7 @@ impl Recovery {
         );
         let create_certificate = |SignedHeader { header, signatures }: &SignedHeader| {
             let signatures = signatures.clone().into_iter().take(SETTLEMENT_QUORUM).collect();
-            let certificate = CertifiedHeader { header: *header, signatures };
+            let certificate = CertifiedHeader::new(*header, signatures);
             (certificate.verify(configuration, &mut rand::rng()))
                 .with_context(|| format!("the certificate at height {} is invalid", header.height))?;
             Ok(certificate)

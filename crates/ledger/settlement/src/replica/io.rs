@@ -11,7 +11,7 @@ use vireo_protocol::{
 use vireo_runtime::Priority;
 
 use crate::{
-    Block, Candidate, NodeIndex, ReplicaMessage, Round, Slowdown, Source, SubmissionRecord,
+    Block, Candidate, NodeIndex, ReplicaMessage, Round, RoundKind, Slowdown, Source, SubmissionRecord,
     admission::report_validation_error,
 };
 
@@ -44,6 +44,11 @@ pub enum Input {
         leader: NodeIndex,
         slowdown: Slowdown,
     },
+    /// `voter` has voted to nullify `view`. [`Command::SkipView`] may answer it.
+    NullifyVote {
+        view: u64,
+        voter: NodeIndex,
+    },
     /// This node leads `view`. It replaces any earlier request of consensus, and [`Command::Conclude`] answers it.
     Propose {
         view: u64,
@@ -62,7 +67,7 @@ pub enum Input {
         digest: Digest,
     },
     RoundVerified {
-        is_dispute: bool,
+        kind: RoundKind,
         results: Vec<(Digest, Result<VerifiedSubmission, InvalidReason>)>,
     },
     /// The valid prefix of a catch-up response.
@@ -89,7 +94,9 @@ impl Job {
     /// Disputes have deadlines, and a block's submissions hold up its receipts.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::VerifyRound(round) if !round.is_dispute && !round.is_required => Priority::Normal,
+            Self::VerifyRound(round) if round.kind != RoundKind::Dispute && !round.is_required => {
+                Priority::Normal
+            }
             Self::VerifyRound(_) | Self::VerifyBlocks { .. } => Priority::Urgent,
         }
     }
@@ -118,7 +125,7 @@ fn verify_round(configuration: &Configuration, round: Round, rng: &mut impl Cryp
     let verified = digests.into_iter().zip(verify_submissions(configuration, &submissions, rng));
     let results =
         derived.chain(verified).map(|(digest, result)| (digest, result.map_err(report_validation_error)));
-    Input::RoundVerified { is_dispute: round.is_dispute, results: results.collect() }
+    Input::RoundVerified { kind: round.kind, results: results.collect() }
 }
 
 /// The store runs these in order, and answers with [`Input::StoreSynced`].

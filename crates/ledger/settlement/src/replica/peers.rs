@@ -18,6 +18,8 @@ const MAX_SERVED_BYTES: usize = 16 << 20;
 const BLOCK_FETCH_DELAY_MS: u64 = 30;
 const BLOCK_FETCH_RETRY_MS: u64 = 100;
 const BLOCK_FETCH_PEER_COUNT: usize = 3;
+/// How far above the certified height a block is logged before consensus names it. Only its height prunes it.
+const MAX_EARLY_BLOCK_LEAD: u64 = 8;
 
 impl Replica {
     fn send(&self, peer: NodeIndex, message: &PeerMessage, effects: &mut Effects) {
@@ -81,6 +83,16 @@ impl Replica {
             return;
         }
         let digest = block.compute_digest(self.configuration.get_network_id());
+        // The leader syncs the block and its vote before consensus names the block. This node's sync overlaps those.
+        if is_proposal
+            && let Some(open) = &mut self.open_view
+            && (open.view, open.leader, open.has_block) == (block.view, peer, false)
+            && open.view > self.view_votes.proposal.0
+            && (1..=MAX_EARLY_BLOCK_LEAD).contains(&block.height.saturating_sub(self.certified_height))
+        {
+            open.has_block = true;
+            return self.chain.add_block(now_ms, digest, block);
+        }
         let was_known = self.chain.get_block(&digest).is_some();
         let is_buffered = is_proposal || self.chain.is_missing_for_consensus_request(&digest);
         self.chain.receive_block(now_ms, digest, block, is_buffered.then_some(peer));
@@ -117,7 +129,7 @@ impl Replica {
     }
 
     pub(super) fn request_submissions(&mut self, now_ms: u64, effects: &mut Effects) {
-        for (peer, digests) in self.mempool.take_requests(now_ms) {
+        for (peer, digests) in self.mempool.take_requests(now_ms, self.list_silent_peers()) {
             for chunk in digests.chunks(MAX_ITEMS_PER_MESSAGE) {
                 self.send(
                     peer,
@@ -141,8 +153,9 @@ impl Replica {
         let message = PeerMessage::Replica(ReplicaMessage::GetBlocks(
             self.chain.list_missing(committee_height).collect(),
         ));
-        let peers = NodeSet::from_peers_of(self.own_index).iter_after(self.last_block_source);
-        for peer in peers.take(BLOCK_FETCH_PEER_COUNT) {
+        let silent_peers = self.list_silent_peers();
+        let peers = NodeSet::from_peers_of(self.own_index).filter(|peer| !silent_peers.contains(peer));
+        for peer in peers.iter_after(self.last_block_source).take(BLOCK_FETCH_PEER_COUNT) {
             self.last_block_source = peer;
             self.send(peer, &message, effects);
         }

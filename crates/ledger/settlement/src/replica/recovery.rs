@@ -75,7 +75,7 @@ impl ReplicaRecovery {
         }
         let replica = Replica {
             window_schedule: WindowSchedule::new(configuration.parameters.challenge_window_ms),
-            load_level: super::LoadLevel::new(configuration.parameters.challenge_window_ms),
+            cpu_pressure: Default::default(),
             configuration,
             own_index,
             rng: ChaCha12Rng::from_seed(*seed.expose_bytes()),
@@ -84,8 +84,8 @@ impl ReplicaRecovery {
             certifier,
             catch_up: CatchUp::new(own_index),
             consensus_request: None,
-            awaited_proposal: None,
-            proposed_view: 0,
+            open_view: None,
+            view_votes: Default::default(),
             peer_monitor: PeerMonitor::new(own_index),
             finalized_at_ms: 0,
             certification_timer: Default::default(),

@@ -2,14 +2,17 @@ use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::wire::Envelope;
 
 use super::{
-    consensus_request::MAX_TIMESTAMP_AGE_MS,
+    consensus_request::{FULL_BLOCK_BYTES, MAX_TIMESTAMP_AGE_MS},
     leader_skip::{MAX_DISPUTE_WAIT_MS, MAX_WAIT_MS, PROPOSAL_TIMEOUT_MS},
-    load_level::{LARGE_BLOCK_INSTRUCTION_COUNT, LIGHT_BLOCK_INTERVAL_MS, LIGHT_ROUND_DELAY_MS},
     *,
 };
 use crate::{
     Block, Candidate, Lane, PeerMessage, ReplicaMessage, Slowdown, Source, SubmissionRecord,
-    chain::MAX_UNCERTIFIED_BLOCKS, compute_genesis_digest, mempool::TIME_TO_LIVE_BLOCKS, parse_submission,
+    chain::MAX_UNCERTIFIED_BLOCKS,
+    compute_genesis_digest,
+    mempool::TIME_TO_LIVE_BLOCKS,
+    pacing::{IDLE_BLOCK_INTERVAL_MS, MAX_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS},
+    parse_submission,
     test_support::*,
 };
 
@@ -63,9 +66,9 @@ impl Fixture {
         Self::from_recovery(create_recovery(RecoveredState::default()))
     }
 
-    fn after_large_block() -> Self {
+    fn with_pressure(pressure: CpuPressure) -> Self {
         let mut fixture = Self::new();
-        fixture.replica.load_level.record_block(0, LARGE_BLOCK_INSTRUCTION_COUNT);
+        fixture.replica.set_cpu_pressure(pressure);
         fixture
     }
 
@@ -210,6 +213,34 @@ fn vote_only_after_syncing_the_block_and_its_submissions() {
 }
 
 #[test]
+fn log_only_the_leaders_first_fitting_block_before_its_vote_arrives() {
+    let first = create_first_block(Vec::new());
+    let [block, second_block] = [0, 1].map(|index| create_child(&first, vec![create_digest(index)]));
+    let mut fixture = Fixture::new();
+    fixture.validate_block(&first);
+    fixture.sync_blocks();
+    fixture.start_view(block.view, LEADER);
+    for (peer, proposal) in [
+        (LEADER + 1, second_block.clone()),
+        (LEADER, Block { view: 3, ..block.clone() }),
+        (LEADER, Block { height: 0, ..block.clone() }),
+        (LEADER, Block { height: 9, ..block.clone() }),
+        (LEADER, block.clone()),
+        (LEADER, second_block),
+    ] {
+        fixture.receive_message(peer, ReplicaMessage::Proposal(Arc::new(proposal)));
+    }
+    assert_eq!(fixture.unsynced_blocks, [compute_digest(&block)]);
+
+    fixture.sync_blocks();
+    fixture.submit(Candidate { digest: create_digest(0), ..create_candidate(0) });
+    fixture.sync_submissions();
+    assert_eq!(fixture.conclusions, [Some(compute_digest(&first))]);
+    fixture.validate_block(&block);
+    assert_eq!(fixture.conclusions, [&first, &block].map(|block| Some(compute_digest(block))));
+}
+
+#[test]
 fn refuse_a_block_with_an_invalid_submission() {
     let forged =
         parse_submission(&create_genesis(), &TestHints::default(), &sign_top_up(0, ACCOUNT_INDEX)).unwrap();
@@ -291,7 +322,7 @@ fn vote_for_a_carried_certificate_only_once_a_correct_node_holds_it() {
 #[test]
 fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
     let window_ms = create_genesis().parameters.challenge_window_ms;
-    let (mut fixture, first) = (Fixture::after_large_block(), create_first_block(vec![create_digest(0)]));
+    let (mut fixture, first) = (Fixture::new(), create_first_block(vec![create_digest(0)]));
     let certify_block = |fixture: &mut Fixture, block: &Block| {
         let certified = vec![create_executed_header(block)];
         fixture.handle_inputs([Input::StoreSynced { executed: Vec::new(), certified }]);
@@ -319,8 +350,11 @@ fn propose_an_empty_block_as_soon_as_it_starts_or_ends_a_window() {
 #[test]
 fn move_a_block_to_the_end_of_a_nearby_window() {
     let window_ms = create_genesis().parameters.challenge_window_ms;
-    for (end_ms, expected_ms) in [(60, BLOCK_INTERVAL_MS), (70, 70), (130, 130), (140, BLOCK_INTERVAL_MS)] {
-        let (mut fixture, parent) = (Fixture::after_large_block(), create_first_block(Vec::new()));
+    for (end_ms, expected_ms) in
+        [(66, MAX_BLOCK_INTERVAL_MS), (67, 67), (133, 133), (134, MAX_BLOCK_INTERVAL_MS)]
+    {
+        let (mut fixture, parent) =
+            (Fixture::with_pressure(CpuPressure::MAX), create_first_block(Vec::new()));
         let header = Header { wall_time_ms: START_WALL_TIME_MS + end_ms - window_ms, ..Header::default() };
         fixture.replica.window_schedule.record_block(&header, 0, true);
         fixture.replica.window_schedule.record_block(&header, 0, false);
@@ -376,12 +410,18 @@ fn fetch_a_proposed_block_that_its_leader_withheld() {
 }
 
 #[test]
-fn pace_proposals_by_load() {
-    for (holder_count, interval_ms) in [(10, BLOCK_INTERVAL_MS), (9, IDLE_BLOCK_INTERVAL_MS)] {
+fn pace_proposals_by_their_content_and_the_cpu_pressure() {
+    for (holder_count, byte_count, pressure, interval_ms) in [
+        (10, 1, CpuPressure::NONE, MIN_BLOCK_INTERVAL_MS),
+        (10, 1, CpuPressure::MAX, MAX_BLOCK_INTERVAL_MS),
+        (10, FULL_BLOCK_BYTES, CpuPressure::MAX, MIN_BLOCK_INTERVAL_MS),
+        (9, 1, CpuPressure::NONE, IDLE_BLOCK_INTERVAL_MS),
+    ] {
         let (parent, digest) = (create_first_block(Vec::new()), create_candidate(0).digest);
-        let mut fixture = Fixture::after_large_block();
+        let mut fixture = Fixture::with_pressure(pressure);
         fixture.validate_block(&parent);
-        fixture.submit(create_candidate(0));
+        let encoded = vireo_protocol::EncodedSubmission(vec![0; byte_count].into());
+        fixture.submit(Candidate { encoded, ..create_candidate(0) });
         fixture.sync_submissions();
         (1..=holder_count)
             .for_each(|peer| fixture.receive_message(peer, ReplicaMessage::Announce(vec![digest])));
@@ -402,27 +442,38 @@ fn pace_proposals_by_load() {
 }
 
 #[test]
-fn defer_the_round_and_the_block_under_a_light_load_except_for_a_dispute() {
-    for (lane, round_ms, block_ms) in [
-        (Lane::Operations, LIGHT_ROUND_DELAY_MS, LIGHT_BLOCK_INTERVAL_MS),
-        (Lane::Challenges, 0, BLOCK_INTERVAL_MS),
+fn propose_a_submission_as_soon_as_it_is_proposable_after_the_interval() {
+    let (parent, mut fixture) = (create_first_block(Vec::new()), Fixture::new());
+    fixture.validate_block(&parent);
+    fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
+    fixture.advance_to(MIN_BLOCK_INTERVAL_MS + 1);
+    assert_eq!(fixture.take_proposal(), None);
+
+    fixture.store_with_quorum(Lane::Instructions);
+
+    assert_eq!(fixture.take_proposal().unwrap().submissions, [create_candidate(0).digest]);
+}
+
+#[test]
+fn start_a_round_half_an_interval_after_a_block_except_for_a_dispute() {
+    let interval_ms = MAX_BLOCK_INTERVAL_MS;
+    for (lane, block_ms, expected_ms) in [
+        (Lane::Operations, 0, interval_ms),
+        (Lane::Operations, 25, 25 + interval_ms / 2),
+        (Lane::Operations, interval_ms + 25, interval_ms + interval_ms / 2),
+        (Lane::Operations, 3 * interval_ms, 3 * interval_ms),
+        (Lane::Challenges, 75, interval_ms),
     ] {
-        let (parent, mut fixture) = (create_first_block(Vec::new()), Fixture::new());
-        fixture.submit(create_candidate(1));
+        let mut fixture = Fixture::with_pressure(CpuPressure::MAX);
+        fixture.submit(Candidate { lane, ..create_candidate(1) });
         fixture.sync_submissions();
-        fixture.validate_block(&parent);
+        fixture.advance_to(block_ms);
+        fixture.validate_block(&create_first_block(Vec::new()));
         fixture.submit(Candidate { lane, ..create_candidate(0) });
         while fixture.unsynced_submissions.is_empty() {
             fixture.advance_to(fixture.replica.get_next_deadline_ms());
         }
-        assert_eq!(fixture.now_ms, round_ms);
-
-        fixture.store_with_quorum(lane);
-        fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
-        while fixture.take_proposal().is_none() {
-            fixture.advance_to(fixture.replica.get_next_deadline_ms());
-        }
-        assert_eq!(fixture.now_ms, block_ms);
+        assert_eq!(fixture.now_ms, expected_ms, "{lane:?} after a block at {block_ms} ms");
     }
 }
 
@@ -499,6 +550,42 @@ fn skip_a_silent_leader_despite_an_overdue_dispute_once_a_quorum_is_heard() {
         fixture.receive_message(peer, ReplicaMessage::Announce(Vec::new()));
     }
     assert_eq!(fixture.skipped_views, [1]);
+}
+
+#[test]
+fn join_a_nullification_once_the_remaining_nodes_cannot_notarize() {
+    for (silent_count, leader) in (0..=5).flat_map(|count| [(count, LEADER), (count, 0)]) {
+        let mut fixture = Fixture::new();
+        fixture.advance_to(MAX_WAIT_MS);
+        for peer in 1..16 - silent_count {
+            fixture.receive_message(peer, ReplicaMessage::Announce(Vec::new()));
+        }
+        // The first vote precedes the view. A silent peer's vote counts once.
+        fixture.handle_inputs([Input::NullifyVote { view: 1, voter: 15 }]);
+        fixture.start_view(1, leader);
+        fixture.handle_inputs([Input::NullifyVote { view: 2, voter: 9 }]);
+        for voter in 2..8 - silent_count.max(1) {
+            assert!(fixture.skipped_views.is_empty(), "silent_count {silent_count}, voter {voter}");
+            fixture.handle_inputs([Input::NullifyVote { view: 1, voter }]);
+        }
+        assert_eq!(fixture.skipped_views, [1], "silent_count {silent_count}");
+    }
+}
+
+#[test]
+fn leave_a_split_view_soon_after_its_proposal_unless_a_dispute_is_overdue() {
+    for (is_split, has_dispute) in [(true, false), (false, false), (true, true)] {
+        let mut fixture = Fixture::new();
+        has_dispute.then(|| fixture.store_with_quorum(Lane::Challenges));
+        fixture.start_view(1, LEADER);
+        fixture.advance_to(100);
+        fixture.validate_block(&create_first_block(Vec::new()));
+        fixture.handle_inputs(is_split.then_some(Input::NullifyVote { view: 1, voter: 2 }));
+        fixture.advance_to(99 + PROPOSAL_TIMEOUT_MS);
+        assert!(fixture.skipped_views.is_empty());
+        fixture.advance_to(100 + PROPOSAL_TIMEOUT_MS);
+        assert_eq!(fixture.skipped_views.len(), usize::from(is_split && !has_dispute));
+    }
 }
 
 /// Returns a fixture that holds [`MAX_UNCERTIFIED_BLOCKS`] notarized blocks, and the digest of the last.
@@ -686,7 +773,7 @@ fn apply_only_the_valid_consecutive_prefix_of_a_catch_up_response() {
         let digest = header.compute_digest(create_genesis().get_network_id());
         let signatures =
             (0..11).map(|index| (index, create_node_key((index + signer_offset).into()).sign(&digest)));
-        let certificate = vireo_protocol::CertifiedHeader { header, signatures: signatures.collect() };
+        let certificate = vireo_protocol::CertifiedHeader::new(header, signatures.collect());
         CertifiedBlock { certificate, records: Vec::new() }
     };
     for invalid_block in [create_certified_block(3, 1), create_certified_block(4, 0)] {
@@ -750,4 +837,28 @@ fn execute_nothing_after_recovering_the_last_block_of_an_epoch() {
     }));
     fixture.handle_inputs([Input::Finalized { view: 2, digest: compute_digest(&second) }]);
     assert!(fixture.store_commands.is_empty());
+}
+
+#[test]
+fn verify_a_challenge_at_once_and_propose_it_after_one_interval() {
+    for (pressure, block_ms) in
+        [(CpuPressure::NONE, MIN_BLOCK_INTERVAL_MS), (CpuPressure::MAX, MAX_BLOCK_INTERVAL_MS)]
+    {
+        let (parent, mut fixture) = (create_first_block(Vec::new()), Fixture::with_pressure(pressure));
+        fixture.submit(create_candidate(1));
+        fixture.sync_submissions();
+        fixture.validate_block(&parent);
+        fixture.submit(Candidate { lane: Lane::Challenges, ..create_candidate(0) });
+        while fixture.unsynced_submissions.is_empty() {
+            fixture.advance_to(fixture.replica.get_next_deadline_ms());
+        }
+        assert_eq!(fixture.now_ms, 0);
+
+        fixture.store_with_quorum(Lane::Challenges);
+        fixture.handle_inputs([Input::Propose { view: 2, parent: compute_digest(&parent) }]);
+        while fixture.take_proposal().is_none() {
+            fixture.advance_to(fixture.replica.get_next_deadline_ms());
+        }
+        assert_eq!(fixture.now_ms, block_ms);
+    }
 }

@@ -122,7 +122,6 @@ fn admit_a_node_from_a_snapshot_of_a_later_epoch() {
     network.start_nodes(1..2);
     network.wait_until_ready(1..2);
 
-    network.enable_snapshot_start(FIRST_SPARE);
     network.start_nodes(FIRST_SPARE..FIRST_SPARE + 1);
     network.wait_until_ready(FIRST_SPARE..FIRST_SPARE + 1);
     network.stop_nodes(2..7);

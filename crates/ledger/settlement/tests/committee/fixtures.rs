@@ -54,6 +54,7 @@ pub fn sign_top_up(operation_index: u64, signer_index: usize) -> EncodedSubmissi
         change: BondChange::TopUp(1),
         operation_tag: hash("test/operation", &operation_index),
         expiry_ms: EXPIRY_MS,
+        issuer_revision: 0,
     };
     let signature =
         create_node_key(signer_index).sign(&body.compute_digest(create_genesis().get_network_id()));

@@ -220,7 +220,6 @@ fn keep_receipts_and_proofs_while_every_node_restarts_from_a_snapshot() {
         network.submit_top_ups(2);
         network.stop_nodes(index..index + 1);
         network.wipe_disk(index);
-        network.enable_snapshot_start(index);
         network.start_nodes(index..index + 1);
         network.wait_until_ready(index..index + 1);
         assert!(

@@ -267,8 +267,8 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
         }
     }
 
-    pub fn enable_snapshot_start(&mut self, index: usize) {
-        self.nodes[index].config.start_from_snapshot = true;
+    pub fn disable_snapshot_start(&mut self, index: usize) {
+        self.nodes[index].config.start_from_snapshot = Some(false);
     }
 
     /// Passes `damage` the content, without its zero padding, of the last file of a log of stopped node `index`.

@@ -62,11 +62,20 @@ fn withhold_readiness_while_an_unreachable_peer_may_hold_a_missing_pack() {
 }
 
 #[test]
-fn apply_blocks_if_no_peer_has_a_snapshot() {
-    let mut network = Network::create(crate::fixtures::create_genesis());
-    (0..6).for_each(|index| network.enable_snapshot_start(index));
-    network.start_nodes(ALL_NODES);
-    network.wait_until_ready(ALL_NODES);
+fn apply_every_block_if_the_snapshot_start_is_disabled() {
+    let mut network = Network::start();
     network.submit_top_ups(1);
+    let height = network.check_convergence().len() as u64;
+    let blocks = network.read_blocks(15, height);
+    network.stop_nodes(14..16);
+    network.write_checkpoints(15, &blocks);
+    network.start_nodes(15..16);
+    network.wait_until_ready(15..16);
+
+    network.wipe_disk(14);
+    network.disable_snapshot_start(14);
+    network.start_nodes(14..15);
+    network.wait_until_ready(14..15);
+    assert!(!network.has_file(14, "ledger/backfill"));
     network.check_convergence();
 }

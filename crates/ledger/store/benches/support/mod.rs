@@ -24,7 +24,7 @@ pub const TRAFFIC_OPTIONS: TrafficOptions = TrafficOptions {
 
 pub fn create_certificate(header: Header) -> CertifiedHeader {
     let signatures = (0..SETTLEMENT_QUORUM as u8).map(|index| (index, Signature([index; 64]))).collect();
-    CertifiedHeader { header, signatures }
+    CertifiedHeader::new(header, signatures)
 }
 
 pub fn read_cpu_time(clock: ClockId) -> Duration {

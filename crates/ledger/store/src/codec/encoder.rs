@@ -8,7 +8,10 @@ use std::{
 
 use foldhash::HashMap;
 use vireo_crypto::{Digest, PublicKey};
-use vireo_protocol::{Event, Header, Nullifier, Record, Stream, Streams, TradeReference, wire::encode};
+use vireo_protocol::{
+    Event, Header, IdleBlock, NetworkId, Nullifier, Record, SIGNED_HEIGHT_INTERVAL, Stream, Streams,
+    TradeReference, wire::encode,
+};
 use vireo_runtime::Log;
 
 use super::*;
@@ -54,6 +57,7 @@ pub(crate) struct RecordEncoder {
     missed_bytes: usize,
     claims: ShardedMap<ClaimSource>,
     compressor: zstd::bulk::Compressor<'static>,
+    previous_header: Option<Header>,
 }
 
 /// The nullifier and the offset of each claim that a block accepts, with its trade digest.
@@ -71,9 +75,19 @@ impl RecordEncoder {
     pub fn append_block(
         &mut self,
         log: &mut Log,
+        network_id: &NetworkId,
         header: Header,
         records: &[Record],
     ) -> Result<(LogPosition, usize)> {
+        let idle_block = IdleBlock::from_header(&header);
+        // Each interval starts with a whole header, which bounds the entries that a reader needs.
+        if let Some(parent) = self.previous_header.replace(header)
+            && records.is_empty()
+            && !parent.height.is_multiple_of(SIGNED_HEIGHT_INTERVAL)
+            && idle_block.create_header(network_id, &parent) == header
+        {
+            return Ok((log.append(&encode(&Entry::IdleBlock(idle_block)), header.height)?, 0));
+        }
         // Waiting until the misses outweigh a dictionary keeps the dictionaries smaller than the misses.
         if self.missed_bytes > self.dictionary_bytes.max(MIN_MISSED_BYTES) {
             let entry = Entry::Dictionary(self.rebuild_dictionary());

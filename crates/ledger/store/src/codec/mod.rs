@@ -75,12 +75,13 @@ mod tests {
     fn log_blocks(log: &mut Log, block_count: usize) -> Vec<(Vec<Record>, CompressedRecords)> {
         let configuration = create_tight_genesis(create_genesis_spec(Parameters::default()));
         let mut traffic = Traffic::new(configuration.clone(), 1, TrafficOptions::default());
+        let network_id = *configuration.get_network_id();
         let (mut ledger, mut encoder) =
             (Ledger::new(configuration, MemoryStorage::default()), RecordEncoder::default());
         let log_block = |_| {
             let block = ledger.execute_block(traffic.create_block().as_input()).unwrap();
             traffic.observe_records(&block.records);
-            let (position, _) = encoder.append_block(log, block.header, &block.records).unwrap();
+            let (position, _) = encoder.append_block(log, &network_id, block.header, &block.records).unwrap();
             log.flush().unwrap();
             let entry = Entry::decode(&log.get_reader().read(position).unwrap().unwrap());
             let Ok(Entry::Block { records, .. }) = entry else { panic!("expected a block") };

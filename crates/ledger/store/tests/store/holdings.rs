@@ -1,15 +1,18 @@
 //! Attestations of past holdings, against a replay of the whole chain.
 
-use std::collections::BTreeMap;
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use vireo_ledger_access::HoldingAttestor;
-use vireo_ledger_rules::{Ledger, MemoryStorage};
+use vireo_ledger_access::{CertifiedLedger, HoldingAttestor};
+use vireo_ledger_rules::{Ledger, MemoryStorage, StateTree};
 use vireo_protocol::{
-    Event, Note, Nullifier, Party, TradeEffects, list_leg_notes,
-    rpc::{HoldingQuery, OriginRange, Query, ReadResult},
+    CertifiedHeader, Event, Note, Nullifier, Party, Record, TradeEffects, list_leg_notes,
+    rpc::{Cursor, HoldingQuery, OriginRange, Query, ReadResult},
 };
 use vireo_prover::testing::derive_test_keys;
-use vireo_store::{Store, StoreOptions};
+use vireo_store::{Store, StoreError, StoreOptions, StoreReader};
 
 use crate::model::{Model, SMALL_OPTIONS};
 
@@ -72,20 +75,19 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
         for (_, block) in &model.blocks {
             store.apply_block(block).and_then(|()| store.sync()).unwrap();
         }
-        let is_attested = |ledger_time_ms, note: Note, count| {
+        let mut shared_attestor = HoldingAttestor::default();
+        let mut is_attested = |ledger_time_ms, note: Note, count| {
             let query = HoldingQuery {
                 account: note.owner,
                 ledger_time_ms,
                 notes: vec![note.body; count],
                 origins: OriginRange::FULL,
             };
-            let result = HoldingAttestor::default().attest_holdings(
-                &reader,
-                model.configuration.get_network_id(),
-                &signing_key,
-                &query,
-            );
-            matches!(result.unwrap(), ReadResult::Holdings(_))
+            let network_id = model.configuration.get_network_id();
+            let [result, shared_result] = [&mut HoldingAttestor::default(), &mut shared_attestor]
+                .map(|attestor| attestor.attest_holdings(&reader, network_id, &signing_key, &query).unwrap());
+            assert_eq!(result, shared_result, "the summaries of earlier scans have changed the answer");
+            matches!(result, ReadResult::Holdings(_))
         };
         let get_time_ms = |index: usize| model.blocks[index].1.certificate.header.ledger_time_ms;
 
@@ -104,6 +106,72 @@ fn attest_exactly_the_notes_that_were_held_at_the_record_time() {
             1
         )));
     }
+}
+
+struct CountingLedger {
+    reader: StoreReader,
+    inspected_count: Cell<usize>,
+}
+
+impl CertifiedLedger for CountingLedger {
+    type Error = StoreError;
+
+    fn get_certified_height(&self) -> u64 {
+        self.reader.get_certified_height()
+    }
+
+    fn find_state(&self, height: u64) -> Option<StateTree> {
+        self.reader.find_state(height)
+    }
+
+    fn find_record_height(&self, position: Cursor) -> Result<Option<u64>, StoreError> {
+        self.reader.find_record_height(position)
+    }
+
+    fn remove_checkpointed_notes(&self, note_ids: &mut BTreeSet<Nullifier>) -> Result<u64, StoreError> {
+        self.reader.remove_checkpointed_notes(note_ids)
+    }
+
+    fn inspect_block<T>(
+        &self,
+        height: u64,
+        inspect: impl FnOnce(&CertifiedHeader, &[Record]) -> T,
+    ) -> Result<Option<T>, StoreError> {
+        self.inspected_count.update(|count| count + 1);
+        self.reader.inspect_block(height, inspect)
+    }
+}
+
+#[test]
+fn read_a_block_again_only_for_a_holder_whose_notes_it_names() {
+    let (model, directory) = (Model::new(5, 60), tempfile::tempdir().unwrap());
+    let (mut store, reader) = model.open_store(directory.path());
+    model.blocks.iter().for_each(|(_, block)| store.apply_block(block).and_then(|()| store.sync()).unwrap());
+    let ledger = CountingLedger { reader, inspected_count: Cell::new(0) };
+    let (mut attestor, signing_key) = (HoldingAttestor::default(), derive_test_keys("node").signing_key);
+    let ledger_time_ms = model.blocks[15].1.certificate.header.ledger_time_ms;
+    let notes =
+        Vec::from_iter(classify_notes(&model, ledger_time_ms).into_values().filter(|(_, is_held)| *is_held));
+
+    for (note, _) in &notes {
+        let query = HoldingQuery {
+            account: note.owner,
+            ledger_time_ms,
+            notes: vec![note.body],
+            origins: OriginRange::FULL,
+        };
+        let result =
+            attestor.attest_holdings(&ledger, model.configuration.get_network_id(), &signing_key, &query);
+        assert!(matches!(result.unwrap(), ReadResult::Holdings(_)), "{note:?}");
+    }
+
+    // A scan reads the latest header, and the blocks that create its note, end its claim and spend it.
+    let (inspected_count, max_count) = (ledger.inspected_count.get(), model.blocks.len() + 4 * notes.len());
+    assert!(
+        notes.len() > 10 && inspected_count <= max_count,
+        "{inspected_count} reads for {} notes",
+        notes.len()
+    );
 }
 
 #[test]

@@ -65,10 +65,7 @@ impl Model {
             let input = traffic.create_block();
             let block = ledger.execute_block(input.as_input()).unwrap();
             traffic.observe_records(&block.records);
-            let certificate = CertifiedHeader {
-                header: block.header,
-                signatures: vec![(0, Signature([height as u8; 64]))],
-            };
+            let certificate = CertifiedHeader::new(block.header, vec![(0, Signature([height as u8; 64]))]);
             (input, CertifiedBlock { certificate, records: block.records })
         });
         Self { blocks: blocks.collect(), configuration, ledger }

@@ -289,7 +289,7 @@ fn refuse_another_format_version() {
     log.sync().unwrap();
     assert!(matches!(
         model.try_open_store(&directory),
-        Err(StoreError::UnsupportedVersion { expected: 2, actual: 9 })
+        Err(StoreError::UnsupportedVersion { expected: 3, actual: 9 })
     ));
 }
 
@@ -310,8 +310,8 @@ fn keep_the_encoding_of_log_entries_and_table_rows() {
         format!("{} {:.16}", rows.len(), hash("snapshot", &rows)),
     ];
     expect_test::expect![[r#"
-        42 43a372d04e280d10
-        531 bb46e70fc79b7c28
+        42 7d5747b209d71c1c
+        531 97b09a86c00b4185
     "#]]
     .assert_eq(&(summaries.join("\n") + "\n"));
 }

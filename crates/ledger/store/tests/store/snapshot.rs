@@ -131,7 +131,7 @@ fn refuse_an_endless_sequence_of_state_entries() {
     use vireo_protocol::{CertifiedHeader, StateKey, StateValue, Stream};
 
     let (model, directory) = (Model::new(1, 0), tempfile::tempdir().unwrap());
-    let certificate = CertifiedHeader { header: Default::default(), signatures: Vec::new() };
+    let certificate = CertifiedHeader::new(Default::default(), Vec::new());
     let mut import = SnapshotImport::begin(&directory, model.configuration.clone(), certificate).unwrap();
     let entry = (StateKey::RecordCount(Stream::Changes), StateValue::RecordCount(1));
     let chunk = SnapshotChunk { state_entries: vec![entry; 65_536], ..SnapshotChunk::default() };

@@ -3,10 +3,13 @@
 mod sealed;
 
 use rand::CryptoRng;
-use vireo_crypto::{Digest, Opening, Proof, ProofError, Relation, Signature, prove};
+use vireo_crypto::{
+    Commitment, Digest, Opening, Proof, ProofError, ProofScheme, Relation, Signature, compute_proof_hints,
+    prove,
+};
 use vireo_protocol::{
-    Backing, Configuration, DecisionCertificate, Instruction, InstructionBatch, Mode, Revision, VenueId,
-    VenueRevisions, compute_batch_context, compute_batch_digest, compute_summaries, list_change,
+    Backing, BatchHints, Configuration, DecisionCertificate, Instruction, InstructionBatch, Mode, Revision,
+    VenueId, VenueRevisions, compute_batch_context, compute_batch_digest, compute_summaries, list_change,
 };
 
 pub use self::sealed::*;
@@ -20,6 +23,7 @@ pub struct InstructionDraft {
 }
 
 /// An instruction batch that lacks its proof and its signature.
+#[derive(Clone)]
 pub struct BatchDraft {
     pub venue: VenueId,
     pub revisions: VenueRevisions,
@@ -85,22 +89,50 @@ impl BatchDraft {
         rng: &mut impl CryptoRng,
     ) -> Result<Proof, ProofError> {
         let context = compute_batch_context(&self.compute_digest(configuration), &self.instructions);
-        let rules =
-            configuration.find_rules(self.rules_revision).expect("configuration is no older than the draft");
-        prove(rules.proof_scheme, &context, &self.relation, rng)
+        prove(self.get_proof_scheme(configuration), &context, &self.relation, rng)
+    }
+
+    fn get_proof_scheme(&self, configuration: &Configuration) -> ProofScheme {
+        configuration
+            .find_rules(self.rules_revision)
+            .expect("configuration is no older than the draft")
+            .proof_scheme
     }
 
     pub fn into_batch(self, proof: Proof, signature: Signature) -> InstructionBatch {
+        let change = list_change(&self.instructions);
+        self.assemble_batch(proof, signature, (BatchHints::default(), change))
+    }
+
+    /// Returns [`Self::into_batch`] with the hints for its verifiers.
+    pub fn into_hinted_batch(
+        self,
+        configuration: &Configuration,
+        proof: Proof,
+        signature: Signature,
+    ) -> InstructionBatch {
+        let (mut hints, change) = BatchHints::compute_with_change(&self.instructions);
+        hints.proof = compute_proof_hints(self.get_proof_scheme(configuration), &self.relation, &proof);
+        self.assemble_batch(proof, signature, (hints, change))
+    }
+
+    fn assemble_batch(
+        self,
+        proof: Proof,
+        signature: Signature,
+        (hints, change): (BatchHints, Vec<Commitment>),
+    ) -> InstructionBatch {
         let Self { venue, revisions, instructions, certificates, rules_revision, .. } = self;
         InstructionBatch {
             rules_revision,
             venue,
             revisions,
-            change: list_change(&instructions),
+            change,
             instructions,
             certificates,
             signature,
             proof,
+            hints,
         }
     }
 }

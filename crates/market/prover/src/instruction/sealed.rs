@@ -118,6 +118,8 @@ impl SealedBatch {
             }
         };
         let trades = derived_trades.zip(decision_digests).map(seal_trade).collect();
+        // Signers keep the body for seconds, and `shrink_to_fit` need not release up to half of an allocation.
+        let body = BatchBody(body.0.as_slice().to_vec());
         let manifest = Manifest { trades, scores, body_digest: body.compute_digest() };
         Self { seal: manifest.compute_seal(), manifest: Arc::new(manifest), body: Arc::new(body) }
     }

@@ -1,7 +1,7 @@
 //! The tags that each inbound message may have. Any other is rejected, so no term of a trade is ever ignored.
 //!
 //! A decoder reads each honoured tag, and refuses a value that the trade would not meet. An informational tag cannot
-//! change a trade, whatever its value. `docs/fix.md` has both lists.
+//! change a trade, whatever its value. `docs/reference/fix.md` has both lists.
 
 use super::{FieldError, Message, MessageType, RejectReason};
 
@@ -108,7 +108,7 @@ impl MessageType {
             Self::QuoteRequestReject => (
                 &[&[131]],
                 &[
-                    &[15, 38, 54, 60, 64, 126, 146, 537, 555, 624, 658, 687],
+                    &[15, 38, 54, 60, 63, 64, 126, 146, 537, 555, 624, 658, 687],
                     PARTIES,
                     PARTY_INFORMATION,
                     INSTRUMENT,

@@ -1,6 +1,7 @@
 //! One hosted member: its session, and the application state behind it.
 
 mod cancellations;
+mod obligations;
 mod orders;
 mod prices;
 mod queries;
@@ -8,12 +9,14 @@ mod quotes;
 mod session_start;
 mod stored_order;
 mod trades;
+mod user;
 
 use std::{sync::Arc, time::Duration};
 
 pub(crate) use queries::{Query, QueryId};
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
+pub(crate) use user::{LOGON_SCOPE, SessionUser};
 use vireo_gateway::{
     api::{ApiError, Call, EventKind, MemberEvent, OrderState, OrderStatus, Reply},
     front_end::{Identity, SessionGuard},
@@ -26,7 +29,7 @@ use crate::{
     codec::{FieldError, Message, MessageType, tag},
     context::{Context, Purpose},
     session::{BusinessRejectReason, Session},
-    storage::{LogRecord, LogWriter, Logged},
+    storage::{LogRecord, LogWriter, Logged, Origin},
 };
 
 /// Requests are refused while this many of the member's calls are unanswered.
@@ -39,12 +42,14 @@ pub(crate) struct Member {
     index: usize,
     identity: Arc<Identity>,
     pub session: Session,
+    /// That of the latest Logon.
+    user: Option<SessionUser>,
     orders: Orders,
     trades: Trades,
     queries: Queries,
     requests: Requests,
     open_call_count: usize,
-    /// Present while the member is logged on.
+    /// Present while a user that may quote is logged on.
     session_guard: Option<SessionGuard>,
     /// The member's entry in the acceptor's timers.
     pub deadline_ms: Option<u64>,
@@ -68,30 +73,40 @@ impl MemberRecords {
         }
     }
 
-    pub fn restore_change(&mut self, change: LogRecord, generation: u64) {
+    pub fn restore_change(&mut self, change: LogRecord, origin: Origin) {
+        let Origin { generation, is_continued } = origin;
         match change {
             LogRecord::Sequences(numbers) => self.session.restore_numbers(numbers),
             LogRecord::SequencesReset => self.session.restore_reset(),
-            LogRecord::FirstUnverified(sequence) => self.session.restore_first_unverified(sequence),
+            LogRecord::ResetRequired => self.session.require_reset(),
+            LogRecord::EarlierMode(nullifier, mode) => self.orders.set_earlier_mode(nullifier, mode),
+            LogRecord::FirstUnverified(sequence) => {
+                self.session.restore_first_unverified(sequence, is_continued)
+            }
             LogRecord::Message(sequence, value) => {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
             LogRecord::Cursor(cursor) => self.trades.restore_cursor(cursor),
             LogRecord::FirstLogon(time) => self.trades.restore_first_logon(time),
-            // The log's writer restores it.
-            LogRecord::BackupRestored(_) => {}
+            // The log's writer restores these.
+            LogRecord::BackupRestored(_) | LogRecord::ContinuityStarted(_) => {}
             LogRecord::OrderV1(nullifier, order) => self.restore_change(
                 LogRecord::Order(nullifier, order.map(|order| Arc::new(order.into()))),
-                generation,
+                origin,
             ),
-            LogRecord::Order(nullifier, order) => {
-                self.orders.restore_order(nullifier, order.map(|value| Logged { value, generation }))
-            }
+            LogRecord::Order(nullifier, order) => self.orders.restore_order(
+                nullifier,
+                order.map(|value| Logged { value, generation }),
+                is_continued,
+            ),
             LogRecord::Query(id, query) => {
                 self.queries.restore_query(id, query.map(|value| Logged { value, generation }))
             }
             LogRecord::Trade(nullifier, trade) => {
-                self.trades.restore_trade(nullifier, trade.map(|value| Logged { value, generation }))
+                self.trades.set_trade(nullifier, trade.map(|value| Logged { value, generation }))
+            }
+            LogRecord::FailingTrade(nullifier, value) => {
+                self.trades.set_failing_trade(nullifier, Logged { value, generation })
             }
         }
     }
@@ -116,6 +131,7 @@ impl Member {
             index,
             identity,
             session,
+            user: None,
             orders,
             trades,
             queries,
@@ -138,7 +154,8 @@ impl Member {
         self.queries.renew_records(log, &self.identity.member, first_generation);
     }
 
-    pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message) {
+    pub fn log_on(&mut self, context: &mut Context, id: ConnectionId, logon: &Message, user: SessionUser) {
+        self.user = Some(user);
         self.session.log_on(context, id, logon);
         self.start_requested_replay();
         if self.session.get_connection().is_some() {
@@ -156,6 +173,10 @@ impl Member {
     pub fn handle_message(&mut self, context: &mut Context, message: &Message) {
         if !self.session.receive_message(context, message) {
             return self.start_requested_replay();
+        }
+        if let Some(text) = message.get_type().and_then(|message_type| self.find_missing_scope(message_type))
+        {
+            return self.session.reject_request(context, message, BusinessRejectReason::NotAuthorized, &text);
         }
         let result = match message.get_type() {
             _ if self.session.is_full() => {
@@ -204,6 +225,7 @@ impl Member {
             Purpose::Query { id, was_order_open } => {
                 self.handle_query_reply(context, id, was_order_open, reply)
             }
+            Purpose::Obligation { id, report } => self.handle_obligation_reply(context, id, *report, reply),
             Purpose::Quote { request_id, quote_id, is_copy } => {
                 self.handle_quote_reply(context, request_id, &quote_id, is_copy, reply)
             }
@@ -228,6 +250,7 @@ impl Member {
                 self.report_cover_prices(context, request_id, &cover_prices);
                 self.report_quote_state(context, request_id, state)
             }
+            EventKind::Obligations(update) => self.handle_obligation_event(context, &update),
             EventKind::Payment { .. } => {}
         }
     }
@@ -248,10 +271,10 @@ impl Member {
         self.send_due_queries(context);
         self.request_trade_page(context);
         self.session.advance(context);
-        self.session_guard = self
-            .session
-            .get_connection()
-            .map(|_| self.session_guard.take().unwrap_or_else(|| self.identity.open_session(Duration::ZERO)));
+        self.session_guard =
+            self.session.get_connection().filter(|_| self.may_quote()).map(|_| {
+                self.session_guard.take().unwrap_or_else(|| self.identity.open_session(Duration::ZERO))
+            });
         self.session.log_numbers(&mut context.log);
         self.trades.log_cursor(&mut context.log, &self.identity.member);
     }
@@ -289,5 +312,8 @@ impl Member {
 
 /// An announcement, a check and their submission are one request. A query counts for as long as it is open.
 fn count_requests(purpose: &Purpose) -> usize {
-    usize::from(!matches!(purpose, Purpose::Check { .. } | Purpose::Hold | Purpose::Query { .. }))
+    usize::from(!matches!(
+        purpose,
+        Purpose::Check { .. } | Purpose::Hold | Purpose::Query { .. } | Purpose::Obligation { .. }
+    ))
 }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use vireo_gateway::{
-    api::{ApiError, Call, ErrorCode, Failure, NewOrder, NewOrderLine, OrderState, Reply},
+    api::{ApiError, Call, ErrorCode, Failure, NewOrder, NewOrderLine, OrderMode, OrderState, Reply},
     is_bond_corrected,
 };
 use vireo_market::{Market, MemberId};
@@ -29,6 +29,7 @@ use crate::{
     order_entry::{STALE_RECEIPT_TIME_MS, decode_order},
     reports::{OrderReporter, Status, Subject, describe_failure},
     session::BusinessRejectReason,
+    settlement::{find_earlier_mode, omit_regular_type},
     storage::{LogRecord, LogWriter, Logged},
     terms::{OrderRejectReason, TermsError},
 };
@@ -48,6 +49,8 @@ struct OpenOrder {
     is_unknown: bool,
     /// Whether the record is from an earlier process, which may have reported the order's end.
     is_restored: bool,
+    /// Whether that process was a replica whose reports are all in the log.
+    is_continued: bool,
     /// Whether the gateway had the order before its first submission, once a check or a cancellation has shown that.
     has_original: Option<bool>,
     /// Whether the gateway's order of this id has these terms, once the reply to a submission has shown that.
@@ -58,6 +61,8 @@ struct OpenOrder {
     has_deferred_queries: bool,
     /// Whether its message has stated a coupon rate or a maturity date, which `stored` does not keep.
     has_bond_terms: bool,
+    /// See [`find_earlier_mode`].
+    earlier_mode: Option<OrderMode>,
 }
 
 impl OpenOrder {
@@ -67,11 +72,13 @@ impl OpenOrder {
             call_id: None,
             is_unknown: false,
             is_restored,
+            is_continued: false,
             has_original: None,
             has_equal_terms: None,
             early_failure: None,
             has_deferred_queries: false,
             has_bond_terms: false,
+            earlier_mode: None,
         }
     }
 
@@ -136,17 +143,39 @@ impl Orders {
         self.unsubmitted.push(nullifier);
     }
 
-    pub fn restore_order(&mut self, nullifier: Nullifier, stored: Option<Logged<StoredOrder>>) {
+    pub fn restore_order(
+        &mut self,
+        nullifier: Nullifier,
+        stored: Option<Logged<StoredOrder>>,
+        is_continued: bool,
+    ) {
+        let earlier_mode = self.open.get(&nullifier).and_then(|open| open.earlier_mode);
         match stored {
-            Some(stored) => self.open.insert(nullifier, OpenOrder::new(stored, true)),
+            // The message may have stated a bond's terms, and the order may not have been submitted yet.
+            Some(stored) => self.open.insert(
+                nullifier,
+                OpenOrder {
+                    is_continued,
+                    has_bond_terms: is_continued,
+                    earlier_mode,
+                    ..OpenOrder::new(stored, true)
+                },
+            ),
             None => self.open.remove(&nullifier),
         };
+    }
+
+    pub fn set_earlier_mode(&mut self, nullifier: Nullifier, mode: OrderMode) {
+        self.open.entry(nullifier).and_modify(|open| open.earlier_mode = Some(mode));
     }
 
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
         for (&nullifier, order) in &mut self.open {
             if let Some(stored) = order.stored.renew_record(log, first_generation) {
                 log.append_change(member, LogRecord::Order(nullifier, Some(stored)));
+                if let Some(mode) = order.earlier_mode {
+                    log.append_change(member, LogRecord::EarlierMode(nullifier, mode));
+                }
             }
         }
     }
@@ -154,6 +183,18 @@ impl Orders {
     pub fn require_submission(&mut self) {
         let queued: BTreeSet<_> = self.unsubmitted.iter().chain(&self.held).copied().collect();
         self.unsubmitted.extend(self.open.keys().filter(|nullifier| !queued.contains(nullifier)));
+    }
+}
+
+/// Returns the terms that a refused `message` can have had when it was first sent, and their [`find_earlier_mode`].
+fn decode_original(
+    message: &Message,
+    decode: impl Fn(&Message) -> Option<NewOrder>,
+) -> Option<(Option<OrderMode>, NewOrder)> {
+    let message = message.omit_tags(&TIME_DEPENDENT_TAGS);
+    match decode(&message) {
+        Some(order) => Some((find_earlier_mode(&message, &order), order)),
+        None => Some((None, decode(&omit_regular_type(&message)?)?)),
     }
 }
 
@@ -197,29 +238,42 @@ impl Member {
                 if !self.orders.deferred.is_empty() || self.orders.is_full() {
                     self.refuse_request(context, message, "the gateway is overloaded");
                 } else {
+                    let earlier_mode = find_earlier_mode(message, &order);
                     self.queue_order(context, nullifier, StoredOrder::new(order_id, Some(order)));
+                    if let Some(mode) = earlier_mode {
+                        context.log.append_change(&member, LogRecord::EarlierMode(nullifier, mode));
+                    }
                     let has_bond_terms = (TIME_DEPENDENT_TAGS.into_iter())
                         .any(|tag| tag != tag::TRADE_DATE && !matches!(message.find_bytes(tag), Ok(None)));
-                    self.orders.open.entry(nullifier).and_modify(|open| open.has_bond_terms = has_bond_terms);
+                    self.orders.open.entry(nullifier).and_modify(|open| {
+                        (open.has_bond_terms, open.earlier_mode) = (has_bond_terms, earlier_mode)
+                    });
                 }
                 return Ok(());
             }
-            (Ok(order), Some(_)) => (Some(order), create_conflict()),
+            (Ok(order), Some(_)) => (Some((find_earlier_mode(message, &order), order)), create_conflict()),
             (Err(TermsError::Refused(reason, text)), _) => (
-                decode_order(context, &member, logon_times, &message.omit_tags(&TIME_DEPENDENT_TAGS)).ok(),
+                decode_original(message, |message| decode_order(context, &member, logon_times, message).ok()),
                 original.map_or((reason, text), |_| create_conflict()),
             ),
         };
-        let has_terms = original.zip(order.as_ref()).is_some_and(|(stored, order)| stored.has_terms(order));
         let subject = Subject::from_message(message);
+        let Some((earlier_mode, order)) = order else {
+            self.reject_duplicate(context, order_id, subject, rejection);
+            return Ok(());
+        };
         // The open order may itself conflict with another of its id, which only the gateway knows.
-        match order {
-            Some(order) => {
-                let rejection = (!has_terms).then_some(rejection);
-                self.start_query(context, Query::Original { order, subject, rejection })
+        let earlier = earlier_mode.map(|mode| NewOrder { mode, ..order.clone() });
+        let has_terms = |order: &&NewOrder| original.is_some_and(|stored| stored.has_terms(order));
+        let equal_order = earlier.iter().chain([&order]).find(has_terms).cloned();
+        let query = match (equal_order, earlier_mode) {
+            (Some(order), _) => Query::Original { order, subject, rejection: None },
+            (None, None) => Query::Original { order, subject, rejection: Some(rejection) },
+            (None, Some(earlier_mode)) => {
+                Query::AmbiguousOriginal { order, earlier_mode, subject, rejection }
             }
-            None => self.reject_duplicate(context, order_id, subject, rejection),
-        }
+        };
+        self.start_query(context, query);
         Ok(())
     }
 
@@ -309,7 +363,10 @@ impl Member {
                 }
                 continue;
             }
-            let has_expired = open.is_restored && !stored.is_within_lease(context);
+            // A later disk may have rejected an order that this one has not acknowledged.
+            let may_be_rejected = stored.phase == Phase::Unacknowledged && !open.is_continued;
+            let is_restored = open.is_restored;
+            let has_expired = is_restored && (may_be_rejected || !stored.is_within_lease(context));
             let call = match stored.order.clone() {
                 Some(order) if !stored.is_stopped() && !open.is_restored => {
                     Call::SubmitOrder { member, order }
@@ -328,7 +385,7 @@ impl Member {
             if let StoredOrder {
                 order: Some(order), phase: Phase::Unacknowledged, cancellation_id: None, ..
             } = &*stored
-                && !has_expired
+                && !is_restored
             {
                 let call = Call::CheckOrder { member: self.identity.member.clone(), order: order.clone() };
                 self.start_call(context, Purpose::Check { nullifier, submission_id }, call);
@@ -626,7 +683,15 @@ impl Member {
         reason: OrderRejectReason,
         text: &str,
     ) {
+        let earlier_mode = self.orders.open.get(&nullifier).and_then(|open| open.earlier_mode);
         let Some(stored) = self.close_order(context, nullifier) else { return };
+        if let (OrderRejectReason::DuplicateOrder, Some(mode), Some(order), None) =
+            (reason, earlier_mode, &stored.order, &stored.cancellation_id)
+        {
+            let (order, subject) = (NewOrder { mode, ..order.clone() }, stored.create_subject());
+            let rejection = Some((reason, text.to_owned()));
+            return self.start_query(context, Query::Original { order, subject, rejection });
+        }
         let execution_id = self.session.create_unique_id(context);
         let report = stored.create_reporter(context, nullifier).create_rejection(execution_id, reason, text);
         self.session.send_report(context, report, false);
@@ -681,6 +746,17 @@ impl Member {
                     report,
                     is_unacknowledged || stored.may_be_from_backup(context),
                 );
+            }
+            // Only a query shows whether the obligation has ended.
+            OrderState::Traded(ref trade) if trade.is_netted() => {
+                self.close_order(context, nullifier);
+                if has_terms {
+                    self.request_status(context, stored.create_subject(), &stored.order_id, None);
+                }
+                if let Some(cancellation_id) = stored.cancellation_id.clone() {
+                    let order_id = stored.order_id.clone();
+                    self.start_query(context, Query::Cancellation { order_id, cancellation_id });
+                }
             }
             _ => {
                 if has_terms {

@@ -9,11 +9,11 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_gateway::api::{ApiError, Call, ErrorCode, NewOrder, OrderState, Reply};
+use vireo_gateway::api::{ApiError, Call, ErrorCode, NewOrder, OrderMode, OrderReport, OrderState, Reply};
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use super::{Member, orders::select_rejection};
+use super::{Member, obligations::apply_obligation_state, orders::select_rejection};
 use crate::{
     context::{Context, Purpose},
     reports::Subject,
@@ -39,13 +39,20 @@ pub(crate) enum Query {
         order_id: String,
         cancellation_id: String,
     },
+    /// Like [`Self::Original`]. After a conflict, `order` is compared again in `earlier_mode`.
+    AmbiguousOriginal {
+        order: NewOrder,
+        earlier_mode: OrderMode,
+        subject: Subject,
+        rejection: (OrderRejectReason, String),
+    },
 }
 
 impl Query {
     fn get_order_id(&self) -> &str {
         match self {
             Self::Status { order_id, .. } | Self::Cancellation { order_id, .. } => order_id,
-            Self::Original { order, .. } => &order.order_id,
+            Self::Original { order, .. } | Self::AmbiguousOriginal { order, .. } => &order.order_id,
         }
     }
 }
@@ -115,7 +122,9 @@ impl Member {
         let Some((&id, query)) = self.queries.list_queries(nullifier).next() else { return };
         let member = self.identity.member.clone();
         let call = match &*query.value {
-            Query::Original { order, .. } => Call::CheckOrder { member, order: order.clone() },
+            Query::Original { order, .. } | Query::AmbiguousOriginal { order, .. } => {
+                Call::CheckOrder { member, order: order.clone() }
+            }
             query => Call::GetOrder { member, order_id: query.get_order_id().to_owned() },
         };
         let was_order_open = self.orders.get_order(&nullifier).is_some();
@@ -147,6 +156,35 @@ impl Member {
             },
             _ => {}
         }
+        match reply {
+            Ok(Reply::Order(report)) if matches!(&report.status.state, OrderState::Traded(trade) if trade.is_netted()) =>
+            {
+                let call = Call::GetObligation { member: self.identity.member.clone(), nullifier };
+                self.start_call(context, Purpose::Obligation { id, report: Box::new(report) }, call);
+            }
+            reply => self.answer_query(context, id, reply),
+        }
+    }
+
+    pub(super) fn handle_obligation_reply(
+        &mut self,
+        context: &mut Context,
+        id @ (nullifier, _): QueryId,
+        report: OrderReport,
+        reply: Result<Reply, ApiError>,
+    ) {
+        match reply {
+            Err(ApiError { code: ErrorCode::Timeout, .. }) => self.send_first_query(context, nullifier),
+            reply => self.answer_query(context, id, apply_obligation_state(report, reply)),
+        }
+    }
+
+    fn answer_query(
+        &mut self,
+        context: &mut Context,
+        id @ (nullifier, _): QueryId,
+        reply: Result<Reply, ApiError>,
+    ) {
         let query = self.queries.open.remove(&id).expect("a query is open until its reply");
         context.log.append_change(&self.identity.member, LogRecord::Query(id, None));
         match Arc::unwrap_or_clone(query.value) {
@@ -160,6 +198,11 @@ impl Member {
                         self.store_query(context, id, Query::Status { order_id, request_id: None, subject })
                     }
                 }
+            }
+            Query::AmbiguousOriginal { order, earlier_mode, subject, rejection } => {
+                let is_conflict = matches!(reply, Err(ApiError { code: ErrorCode::Conflict, .. }));
+                let order = if is_conflict { NewOrder { mode: earlier_mode, ..order } } else { order };
+                self.store_query(context, id, Query::Original { order, subject, rejection: Some(rejection) })
             }
             Query::Cancellation { order_id, cancellation_id } => {
                 self.handle_cancellation_reply(context, &order_id, &cancellation_id, reply)

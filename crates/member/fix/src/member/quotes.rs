@@ -21,6 +21,7 @@ use crate::{
     },
     quote_entry::{NewQuote, decode_quote},
     session::BusinessRejectReason,
+    settlement::FUTURE_TYPE,
     terms::TermsError,
 };
 
@@ -301,6 +302,7 @@ fn describe_decline(reason: DeclineReason) -> &'static str {
         DeclineReason::PriceBand => "price_band",
         DeclineReason::Suspended => "suspended",
         DeclineReason::ClientLimit => "client_limit",
+        DeclineReason::CreditLimit => "credit_limit",
     }
 }
 
@@ -327,6 +329,8 @@ fn add_cover_prices(body: Body, market: &Market, lines: &[RequestedLine], covers
 }
 
 /// Every side is the client's. The fields of each group are in the order of the specification.
+///
+/// Only a netted request has a SettlType, since the standard dictionary has no field for the mode.
 fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
     let market = &context.market;
     let get_instrument =
@@ -336,13 +340,16 @@ fn create_quote_request(context: &Context, request: &QuoteRequest) -> Body {
         .add_field(tag::CL_ORD_ID, request.order_alias)
         .add_field(tag::NO_RELATED_SYM, 1);
     let body = add_subject(body, market, &request.lines).add_field(tag::QUOTE_TYPE, 1);
+    let settlement_type = request.is_netted.then_some(FUTURE_TYPE);
     let body = match &request.lines[..] {
         [line] => (body.add_field(tag::SIDE, format_side(line.side)))
             .add_field(tag::ORDER_QTY, get_instrument(line).format_quantity(line.quantity))
+            .add_optional_field(tag::SETTL_TYPE, settlement_type)
             .add_field(tag::SETTL_DATE, format_date(request.settlement_date))
             .add_field(tag::CURRENCY, get_dealt_currency(get_instrument(line))),
         lines => {
             let body = (body.add_field(tag::SIDE, PACKAGE_SIDE))
+                .add_optional_field(tag::SETTL_TYPE, settlement_type)
                 .add_field(tag::SETTL_DATE, format_date(request.settlement_date))
                 .add_field(tag::NO_LEGS, lines.len());
             lines.iter().fold(body, |body, line| {

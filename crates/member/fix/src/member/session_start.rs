@@ -33,8 +33,11 @@ impl SessionStart {
             Some(Range { start, end }) => {
                 let trades = page.updates.iter().map(|update| (update.sequence, update.wall_time_ms));
                 let payments = page.payments.iter().map(|update| (update.sequence, update.wall_time_ms));
-                let (earlier, later): (Vec<_>, Vec<_>) =
-                    trades.chain(payments).partition(|(_, time_ms)| *time_ms <= self.logon_time.0);
+                let sets = page.obligations.iter().map(|update| (update.sequence, update.wall_time_ms));
+                let (earlier, later): (Vec<_>, Vec<_>) = trades
+                    .chain(payments)
+                    .chain(sets)
+                    .partition(|(_, time_ms)| *time_ms <= self.logon_time.0);
                 match earlier.iter().max() {
                     Some((sequence, _)) if later.is_empty() => sequence + 1..end,
                     Some((sequence, _)) => return Some(end.min(sequence + 1)),

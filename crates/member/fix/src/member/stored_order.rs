@@ -60,7 +60,7 @@ impl StoredOrder {
     /// Returns whether a restart may start this order. The gateway checks its age too, but by the ledger's clock, under
     /// which a time of receipt from a host that is ahead looks too recent.
     pub(super) fn is_within_lease(&self, context: &Context) -> bool {
-        self.order.as_ref().filter(|_| self.phase != Phase::Unacknowledged).is_some_and(|order| {
+        self.order.as_ref().is_some_and(|order| {
             let duration_ms =
                 order.get_lease_duration_ms(&context.market).min(order.get_lifetime_ms(&context.market));
             context.get_market_time().0 < order.received_unix_ms.unwrap_or(0) + duration_ms

@@ -3,20 +3,24 @@
 //! The gateway's events are the fast path. Whenever one may have been missed, the events from the cursor on are
 //! read from the ledger, which is also where they wait while the member is away or slow.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_gateway::api::{
-    ApiError, Call, Reply, TradeChange, TradeStage, TradeStatus, TradeUpdate, find_order_alias,
+    ApiError, Call, ObligationUpdate, Reply, TradeChange, TradeStage, TradeStatus, TradeUpdate,
+    find_order_alias,
 };
-use vireo_market::MemberId;
+use vireo_market::{Date, MemberId};
 use vireo_protocol::{Mode, Nullifier, Party, Receipt, Stream};
 
 use super::{Member, RETRY_DELAY_MS, session_start::SessionStart};
 use crate::{
-    codec::UtcTimestamp,
+    codec::{Body, UtcTimestamp},
     context::{Context, Purpose},
-    reports::{Status, TradeReporter},
+    reports::{Status, TradeReporter, is_failing},
     storage::{LogRecord, LogWriter, Logged},
 };
 
@@ -43,6 +47,14 @@ pub(crate) struct PendingTrade {
     pub trade_time: UtcTimestamp,
 }
 
+impl PendingTrade {
+    /// Returns the key of a netted trade in [`Trades::unreported_dates`].
+    fn find_date_key(&self) -> Option<(Date, Nullifier)> {
+        let line = self.status.lines.first().filter(|_| self.status.is_netted())?;
+        Some((line.settlement_date, self.status.nullifier))
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Feed {
     /// The ledger may hold unreported events.
@@ -63,8 +75,10 @@ pub(super) struct Trades {
     feed: Feed,
     /// The order with the id of the trade at the cursor. The stream waits until the gateway has compared their terms.
     awaited_order: Option<Nullifier>,
-    /// Bounded by the ledger's limit on pending claims.
+    /// Bounded by the ledger's limit on pending claims, and by the member's credit limits.
     pending: BTreeMap<Nullifier, Logged<PendingTrade>>,
+    /// The netted trades in `pending` that have not been reported as failing, by settlement date.
+    unreported_dates: BTreeSet<(Date, Nullifier)>,
     pub retry_ms: Option<u64>,
 }
 
@@ -92,11 +106,34 @@ impl Trades {
         }
     }
 
-    pub fn restore_trade(&mut self, nullifier: Nullifier, trade: Option<Logged<PendingTrade>>) {
-        match trade {
-            Some(trade) => self.pending.insert(nullifier, trade),
-            None => self.pending.remove(&nullifier),
-        };
+    pub fn get_trade(&self, nullifier: &Nullifier) -> Option<Arc<PendingTrade>> {
+        self.pending.get(nullifier).map(|trade| trade.value.clone())
+    }
+
+    pub fn set_trade(&mut self, nullifier: Nullifier, trade: Option<Logged<PendingTrade>>) {
+        if let Some(key) = self.pending.remove(&nullifier).and_then(|trade| trade.value.find_date_key()) {
+            self.unreported_dates.remove(&key);
+        }
+        if let Some(trade) = trade {
+            self.unreported_dates.extend(trade.value.find_date_key());
+            self.pending.insert(nullifier, trade);
+        }
+    }
+
+    pub fn set_failing_trade(&mut self, nullifier: Nullifier, trade: Logged<PendingTrade>) {
+        self.set_trade(nullifier, None);
+        self.pending.insert(nullifier, trade);
+    }
+
+    pub fn has_unreported_before(&self, date: Date) -> bool {
+        self.unreported_dates.first().is_some_and(|(first_date, _)| *first_date < date)
+    }
+
+    pub fn list_unreported_before(&self, date: Date) -> Vec<Nullifier> {
+        self.unreported_dates
+            .iter()
+            .map_while(|&(own_date, nullifier)| (own_date < date).then_some(nullifier))
+            .collect()
     }
 
     pub fn renew_records(&mut self, log: &mut LogWriter, member: &MemberId, first_generation: u64) {
@@ -108,7 +145,13 @@ impl Trades {
         }
         for (&nullifier, trade) in &mut self.pending {
             if let Some(trade) = trade.renew_record(log, first_generation) {
-                log.append_change(member, LogRecord::Trade(nullifier, Some(trade)));
+                let change = match trade.find_date_key() {
+                    Some(key) if !self.unreported_dates.contains(&key) => {
+                        LogRecord::FailingTrade(nullifier, trade)
+                    }
+                    _ => LogRecord::Trade(nullifier, Some(trade)),
+                };
+                log.append_change(member, change);
             }
         }
     }
@@ -186,15 +229,56 @@ impl Member {
         if Some(first_sequence) != self.trades.cursor.next_sequence {
             return;
         }
-        for update in page.updates {
-            if !self.session.is_receiving() || !self.report_update(context, update) {
+        let (mut updates, mut sets) =
+            (page.updates.into_iter().peekable(), page.obligations.iter().peekable());
+        loop {
+            let is_reported =
+                match sets.next_if(|set| updates.peek().is_none_or(|next| set.sequence < next.sequence)) {
+                    Some(set) => self.report_set(context, set),
+                    None if let Some(update) = updates.next() => {
+                        self.session.is_receiving() && self.report_update(context, update)
+                    }
+                    None => break,
+                };
+            if !is_reported {
                 return;
             }
         }
         self.trades.cursor.next_sequence = Some(page.next_sequence);
-        if !is_stale && page.next_sequence >= page.event_count {
+        if !is_stale && page.next_sequence >= page.event_count && self.report_failing_trades(context) {
             (self.trades.feed, self.trades.cursor.is_replaying) = (Feed::Live, false);
             self.finish_duplicate_orders(context);
+        }
+    }
+
+    /// Returns whether the event at `sequence` is the next to report. Otherwise it is old, or is read from the ledger.
+    fn accept_event(&mut self, sequence: u64) -> bool {
+        if self.trades.cursor.next_sequence.is_some_and(|next_sequence| sequence < next_sequence) {
+            return false;
+        }
+        let is_next = self.trades.feed == Feed::Live && self.session.is_receiving();
+        if !is_next {
+            self.trades.require_ledger_read();
+        }
+        is_next
+    }
+
+    pub(super) fn handle_obligation_event(&mut self, context: &mut Context, set: &ObligationUpdate) {
+        if self.accept_event(set.sequence) && !self.report_set(context, set) {
+            self.trades.require_ledger_read();
+        }
+    }
+
+    /// Returns `false` if `set` must be read again later.
+    fn report_set(&mut self, context: &mut Context, set: &ObligationUpdate) -> bool {
+        let is_reported = self.report_obligations(context, set);
+        self.trades.cursor.next_sequence = Some(set.sequence + u64::from(is_reported));
+        is_reported
+    }
+
+    pub(super) fn send_trade_reports(&mut self, context: &mut Context, reports: Vec<Body>) {
+        for report in reports {
+            self.session.send_report(context, report, self.trades.cursor.is_replaying);
         }
     }
 
@@ -213,11 +297,8 @@ impl Member {
         else {
             return;
         };
-        if self.trades.cursor.next_sequence.is_some_and(|next_sequence| sequence < next_sequence) {
+        if !self.accept_event(sequence) {
             return;
-        }
-        if self.trades.feed != Feed::Live || !self.session.is_receiving() {
-            return self.trades.require_ledger_read();
         }
         let change = if status.stage == TradeStage::Pending || status.mode == Mode::Proven {
             TradeChange::Started(status)
@@ -273,31 +354,32 @@ impl Member {
                     (&self.identity.member, PendingTrade { order_id, status, trade_time: time });
                 let reports = TradeReporter { market: &context.market, member, trade: &trade, time }
                     .list_first_reports();
-                if !trade.status.is_final() {
+                if is_failing(&context.market, &trade.status) {
+                    self.trades.require_ledger_read();
+                }
+                if !trade.status.is_final() || trade.status.is_netted() {
                     let trade = context
                         .log
                         .append_record(member, trade, |trade| LogRecord::Trade(nullifier, Some(trade)));
-                    self.trades.pending.insert(nullifier, trade);
+                    self.trades.set_trade(nullifier, Some(trade));
                 }
                 reports
             }
             TradeChange::Advanced { nullifier, stage } => {
                 // A trade that started before the first logon has no reports.
-                let Some(trade) = self.trades.pending.get(&nullifier).map(|trade| trade.value.clone()) else {
+                let Some(trade) = self.trades.get_trade(&nullifier) else {
                     return true;
                 };
                 let member = &self.identity.member;
                 if matches!(stage, TradeStage::Settled(_) | TradeStage::Rejected(_)) {
-                    self.trades.pending.remove(&nullifier);
+                    self.trades.set_trade(nullifier, None);
                     context.log.append_change(member, LogRecord::Trade(nullifier, None));
                 }
                 TradeReporter { market: &context.market, member, trade: &trade, time }
                     .list_stage_reports(stage)
             }
         };
-        for report in reports {
-            self.session.send_report(context, report, self.trades.cursor.is_replaying);
-        }
+        self.send_trade_reports(context, reports);
         if let Some((nullifier, stored)) = filled_order {
             self.reject_cancellation(context, nullifier, &stored, Status::Filled);
         }

@@ -118,8 +118,13 @@ impl Session {
                 reports.list_range(self.numbers.first_unconfirmed..).map(|(_, report)| report.value.clone()),
             );
             (self.numbers, self.unconfirmed_count) = (SequenceNumbers::INITIAL, 0);
-            self.first_logon_sequence = None;
+            (self.first_logon_sequence, self.is_reset_required) = (None, false);
             context.log.append_change(&self.member, LogRecord::SequencesReset);
+        } else if self.may_reuse_numbers(context, sequence) {
+            self.log_out(
+                context,
+                "the gateway was restored from a backup; log on with ResetSeqNumFlag (141) set to Y",
+            );
         } else if sequence < self.numbers.next_inbound {
             self.refuse_low_sequence(context, sequence);
         } else if let Some(received) = next_expected.filter(|number| *number > self.numbers.next_outbound) {
@@ -161,6 +166,12 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether a Logon with `sequence` and no reset continues a session that a restore has rolled back or lost.
+    fn may_reuse_numbers(&self, context: &Context, sequence: u64) -> bool {
+        let is_unknown = self.numbers.next_inbound == 1 && sequence > 1;
+        self.is_reset_required || (is_unknown && context.log.backup_time.is_some())
     }
 
     fn order_message(
@@ -205,6 +216,12 @@ impl Session {
         self.numbers.next_inbound += 1;
         if let Some((progress_ms, _)) = self.link.as_mut().and_then(|link| link.inbound_gap.as_mut()) {
             *progress_ms = context.time.monotonic_ms;
+            // A member answers a ResendRequest only if it has accepted the Logon, so it has seen no later number before.
+            if message.get_flag(tag::POSS_DUP_FLAG) == Ok(true)
+                && self.list_skipped_reports().next().is_none()
+            {
+                self.first_unverified = None;
+            }
         }
         if !is_valid_message_type(message.get_text(tag::MSG_TYPE)?) {
             return Err(FieldError::new(tag::MSG_TYPE, RejectReason::InvalidMessageType));
@@ -353,7 +370,7 @@ mod tests {
     fn visit_a_logarithmic_number_of_reports_for_each_resend_request() {
         const REPORT_COUNT: u64 = 65_536;
         let (network_id, market) = (NetworkId([0; 32]), create_market_spec().try_into().unwrap());
-        let log = LogWriter::recover(network_id, usize::MAX, &[], |_, _, _| {}).unwrap();
+        let log = LogWriter::recover(network_id, usize::MAX, 0, &[], |_, _, _| {}).unwrap();
         let context = &mut Context::new(network_id, Arc::new(market), log);
         let (mut session, sending_time) = (Session::new("client".parse().unwrap()), UtcTimestamp(0));
         let body = Body::new(MessageType::ExecutionReport);

@@ -90,10 +90,15 @@ pub(crate) struct Session {
     logged_numbers: SequenceNumbers,
     reports: RetainedReports,
     unconfirmed_count: usize,
-    /// The first number since a start, until the member confirms one. If the disk is an older copy, the member has
-    /// seen other messages under some of these numbers, and accepts the first Logon that is past them without a gap.
+    /// The first number since a start, until the member confirms one or answers a ResendRequest. If the disk is an
+    /// older copy, the member has seen other messages under some of these numbers, and accepts the first Logon that is
+    /// past them without a gap.
     first_unverified: Option<u64>,
     logged_first_unverified: Option<u64>,
+    /// Whether `logged_first_unverified` was written since the last start that was no takeover.
+    is_verification_logged: bool,
+    /// Whether `numbers` are a backup's.
+    is_reset_required: bool,
     /// The monotonic time until which earlier resets have used up the rate of repeated reports.
     reset_budget_end_ms: u64,
     /// Whether an accepted Logon has asked for a replay that has not started yet.
@@ -114,6 +119,8 @@ impl Session {
             unconfirmed_count: 0,
             first_unverified: Some(numbers.next_outbound),
             logged_first_unverified: None,
+            is_verification_logged: false,
+            is_reset_required: false,
             reset_budget_end_ms: 0,
             is_replay_requested: false,
             first_logon_sequence: None,
@@ -134,15 +141,20 @@ impl Session {
     }
 
     pub fn restore_reset(&mut self) {
-        self.reports = RetainedReports::default();
+        (self.reports, self.is_reset_required) = (RetainedReports::default(), false);
     }
 
-    pub fn restore_first_unverified(&mut self, sequence: Option<u64>) {
-        self.logged_first_unverified = sequence;
+    pub fn require_reset(&mut self) {
+        self.is_reset_required = true;
+    }
+
+    pub fn restore_first_unverified(&mut self, sequence: Option<u64>, is_continued: bool) {
+        (self.logged_first_unverified, self.is_verification_logged) = (sequence, is_continued);
     }
 
     pub fn finish_restoring(&mut self) {
-        self.first_unverified = self.logged_first_unverified.or(Some(self.numbers.next_outbound));
+        let first_of_start = (!self.is_verification_logged).then_some(self.numbers.next_outbound);
+        self.first_unverified = self.logged_first_unverified.or(first_of_start);
         self.reports.rebuild_index();
         self.set_first_unconfirmed(self.numbers.first_unconfirmed);
     }
@@ -152,7 +164,10 @@ impl Session {
         if self.numbers != SequenceNumbers::INITIAL {
             log.append_change(&self.member, LogRecord::Sequences(self.numbers));
         }
-        if self.logged_first_unverified.is_some() {
+        if self.is_reset_required {
+            log.append_change(&self.member, LogRecord::ResetRequired);
+        }
+        if self.logged_first_unverified.is_some() || self.is_verification_logged {
             log.append_change(&self.member, LogRecord::FirstUnverified(self.logged_first_unverified));
         }
         for (&sequence, report) in self.reports.list_range_mut(self.numbers.first_unconfirmed..) {
@@ -168,8 +183,8 @@ impl Session {
         if self.logged_numbers != self.numbers {
             self.logged_numbers = self.numbers;
             log.append_change(&self.member, LogRecord::Sequences(self.numbers));
-            if self.logged_first_unverified != self.first_unverified {
-                self.logged_first_unverified = self.first_unverified;
+            if self.logged_first_unverified != self.first_unverified || !self.is_verification_logged {
+                (self.logged_first_unverified, self.is_verification_logged) = (self.first_unverified, true);
                 log.append_change(&self.member, LogRecord::FirstUnverified(self.first_unverified));
             }
         }

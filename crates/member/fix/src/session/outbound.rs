@@ -18,6 +18,7 @@ pub(crate) enum BusinessRejectReason {
     UnknownId = 1,
     UnsupportedMessageType = 3,
     Unavailable = 4,
+    NotAuthorized = 6,
 }
 
 impl Session {

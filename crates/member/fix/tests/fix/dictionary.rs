@@ -8,12 +8,13 @@ use std::{
 
 use quick_xml::{Reader, events::Event};
 use vireo_fix::codec::is_valid_message_type;
-use vireo_gateway::api::{Failure, QuoteState, TradeStage};
+use vireo_gateway::api::{Failure, ObligationStep, QuoteState, TradeStage};
 use vireo_protocol::Side;
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
 use crate::{
     fixture::*,
+    netting::emit_netted_request,
     quotes::{REQUEST_ID, emit_request, emit_state},
     wire::Fields,
 };
@@ -174,10 +175,21 @@ fn collect_outbound_messages() -> Vec<Fields> {
         fixture.gateway.fail_order(failed, Failure::NoTrade, true);
         fixture.gateway.fail_order(cancelled, Failure::Cancelled, true);
         fixture.send_message(&mut client, &format!("{order}|11=refused|59=1"));
+        for (index, step) in [ObligationStep::Settled, ObligationStep::Cancelled, ObligationStep::Released]
+            .into_iter()
+            .enumerate()
+        {
+            let order_id = format!("netted-{name}{index}");
+            fixture.send_message(&mut client, &format!("{order}|11={order_id}|63=2"));
+            fixture.run_until_idle();
+            fixture.gateway.start_trade(&order_id, "1.25");
+            fixture.gateway.advance_obligations(&[&order_id], step);
+        }
     }
     for lines in
         [&[(BOND_ID, Side::Buy), (FX_ID, Side::Sell)][..], &[(BOND_ID, Side::Buy)], &[(FX_ID, Side::Buy)]]
     {
+        emit_netted_request(&mut fixture, lines, "2027-02-01");
         emit_request(&mut fixture, lines, "reference");
         fixture.run_until_idle();
         fixture.send_message(&mut dealer, &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|133=1.25"));
@@ -186,6 +198,8 @@ fn collect_outbound_messages() -> Vec<Fields> {
     fixture.run_until_idle();
     fixture.send_message(&mut dealer, &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|133=1.25|97=Y"));
     fixture.send_message(&mut client, "35=R|131=P1|146=1|55=EUR/USD|54=2|38=1000|15=USD");
+    fixture.roll_date("2027-02-02");
+    fixture.run_until_idle();
     for fields in ["35=1|112=ping", "35=ZZ", "35=G|11=A", "35=0|9999=1", "35=2|7=1|16=0"] {
         fixture.send_message(&mut client, fields);
     }
@@ -204,6 +218,9 @@ fn send_only_messages_that_the_standard_dictionary_and_the_example_dictionary_ac
     let messages = collect_outbound_messages();
     let message_types: BTreeSet<_> = messages.iter().map(|message| message.get_value(35)).collect();
     assert_eq!(message_types, "0 1 3 4 5 8 9 A AI AJ AK R S j".split(' ').collect());
+    for pattern in ["35=R|63=6", "150=F|58=booked", "150=I|58=failing", "150=H|58=cancelled"] {
+        assert!(messages.iter().any(|message| message.matches_pattern(pattern)), "no message has {pattern}");
+    }
     let standard = Dictionary::load_standard();
     for dictionary in [&standard, &Dictionary::load(&format!("{REPOSITORY}/examples/fix/dictionary.xml"))] {
         messages

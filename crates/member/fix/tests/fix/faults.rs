@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng, seq::IteratorRandom};
-use vireo_gateway::api::{Failure, OrderState, TradeStage};
+use vireo_gateway::api::{Failure, ObligationState, ObligationStep, OrderState, TradeStage};
 
 use crate::{fixture::*, wire::Fields};
 
@@ -21,10 +21,12 @@ struct Engine {
     sent_orders: BTreeMap<u64, String>,
     /// The reports of events, by ExecID or ConfirmID.
     reports: BTreeMap<String, Fields>,
+    /// The settlement fields of its orders, which it uses in turn.
+    modes: [&'static str; 3],
 }
 
 impl Engine {
-    fn new(peer: Peer) -> Self {
+    fn new(peer: Peer, modes: [&'static str; 3]) -> Self {
         let (sent_orders, reports) = Default::default();
         Self {
             peer,
@@ -34,6 +36,7 @@ impl Engine {
             is_logged_on: true,
             sent_orders,
             reports,
+            modes,
         }
     }
 
@@ -48,7 +51,7 @@ impl Engine {
     }
 
     fn send_order(&mut self, fixture: &mut Fixture, order_index: usize) {
-        let order = format!("{BOND_ORDER}|11=A{order_index}|20001={}", ["O", "O", "P"][order_index % 3]);
+        let order = format!("{BOND_ORDER}|11=A{order_index}|{}", self.modes[order_index % 3]);
         self.sent_orders.insert(self.peer.next_sequence, order.clone());
         fixture.send_message(&mut self.peer, &order);
     }
@@ -92,13 +95,21 @@ impl Engine {
     fn handle_message(&mut self, fixture: &mut Fixture, message: Fields) {
         if let Some(test_request_id) = message.find_value(112) {
             fixture.send_message(&mut self.peer, &format!("35=0|112={test_request_id}"));
-        } else if let Some(id) = message.find_value(17).or(message.find_value(664)).filter(|id| *id != "0") {
-            let is_repeated = self.reports.insert(id.to_owned(), message.clone()).is_some();
+        } else if let Some(id) = self.find_event_id(&message) {
+            let is_repeated = self.reports.insert(id, message.clone()).is_some();
             assert!(
                 !is_repeated || message.matches_pattern("97=Y"),
                 "{message:?} is repeated without PossResend"
             );
         }
+    }
+
+    /// The dealer asks for no status, so each one that says `failing` reports an event.
+    fn find_event_id(&self, message: &Fields) -> Option<String> {
+        if self.peer.member == DEALER && message.matches_pattern("58=failing") {
+            return Some(format!("failing-{}", message.get_value(37)));
+        }
+        message.find_value(17).or(message.find_value(664)).filter(|id| *id != "0").map(str::to_owned)
     }
 
     fn count_reports(&self, pattern: &str) -> usize {
@@ -149,13 +160,50 @@ fn run_step(fixture: &mut Fixture, engines: &mut [Engine; 2], rng: &mut ChaCha12
     }
 }
 
+fn advance_obligations(fixture: &mut Fixture, rng: &mut ChaCha12Rng) {
+    use ObligationStep::{Cancelled, Settled, Tendered};
+    let order_ids = Vec::from_iter(
+        (fixture.gateway.obligations.iter())
+            .filter(|(_, state)| **state == ObligationState::Scheduled && rng.random_ratio(1, 3))
+            .map(|(order_id, _)| order_id.clone()),
+    );
+    let step = [Tendered, Settled, Settled, Cancelled][rng.random_range(0..4)];
+    fixture.gateway.advance_obligations(&Vec::from_iter(order_ids.iter().map(String::as_str)), step);
+}
+
 #[test]
 fn report_every_outcome_once_across_kills_disconnections_and_resets() {
+    check_outcomes(["20001=O", "20001=O", "20001=P"], |_, _, _| {});
+}
+
+#[test]
+fn report_every_netted_outcome_once_across_kills_takeovers_and_rolls() {
+    let failing_count = check_outcomes(["63=2", "63=1|20001=N", "20001=O"], |fixture, rng, step_index| {
+        match rng.random_range(0..400) {
+            _ if step_index == STEP_COUNT / 2 => fixture.roll_date("2027-02-01"),
+            _ if step_index == STEP_COUNT * 3 / 4 => fixture.roll_date("2027-02-02"),
+            0 => fixture.start_takeover(10),
+            1..4 => advance_obligations(fixture, rng),
+            _ => {}
+        }
+    });
+    assert!(failing_count > 0);
+}
+
+/// Returns how many trades the dealer has seen as failing.
+fn check_outcomes(
+    modes: [&'static str; 3],
+    run_extra_step: fn(&mut Fixture, &mut ChaCha12Rng, usize),
+) -> usize {
+    let mut failing_count = 0;
     for seed in 0..SEED_COUNT {
         let (mut rng, mut fixture) =
             (ChaCha12Rng::seed_from_u64(seed), Fixture::with_generation_bytes(500 << (seed % 4)));
-        let mut engines = [CLIENT, DEALER].map(|member| Engine::new(fixture.start_session(member)));
-        (0..STEP_COUNT).for_each(|step_index| run_step(&mut fixture, &mut engines, &mut rng, step_index));
+        let mut engines = [CLIENT, DEALER].map(|member| Engine::new(fixture.start_session(member), modes));
+        for step_index in 0..STEP_COUNT {
+            run_step(&mut fixture, &mut engines, &mut rng, step_index);
+            run_extra_step(&mut fixture, &mut rng, step_index);
+        }
         engines.iter_mut().for_each(|engine| engine.reconnect_session(&mut fixture, false));
         let mut idle_count = 0;
         while idle_count < 10 {
@@ -181,6 +229,20 @@ fn report_every_outcome_once_across_kills_disconnections_and_resets() {
         for (_, status) in fixture.gateway.orders.values() {
             // The counts of fills, confirmations, trade cancellations and order cancellations.
             let expected = match &status.state {
+                OrderState::Traded(trade) if trade.is_netted() => {
+                    match fixture.gateway.obligations[&status.order_id] {
+                        ObligationState::Settled(_) => [1, 1, 0, 0],
+                        ObligationState::Cancelled(_) => [1, 0, 1, 0],
+                        _ => {
+                            let is_failing =
+                                trade.lines[0].settlement_date < fixture.gateway.market.settlement_date;
+                            let count = dealer.count_reports(&format!("58=failing|37={}", status.nullifier));
+                            assert_eq!(count, usize::from(is_failing), "seed {seed}, {status:?}");
+                            failing_count += count;
+                            [1, 0, 0, 0]
+                        }
+                    }
+                }
                 OrderState::Traded(trade) if matches!(trade.stage, TradeStage::Settled(_)) => [1, 1, 0, 0],
                 OrderState::Traded(_) => [1, 0, 1, 0],
                 _ => [0, 0, 0, 1],
@@ -197,4 +259,5 @@ fn report_every_outcome_once_across_kills_disconnections_and_resets() {
             );
         }
     }
+    failing_count
 }

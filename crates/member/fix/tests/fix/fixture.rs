@@ -10,9 +10,10 @@ use vireo_gateway::{
     api::*,
     front_end::{Credentials, Directory},
 };
-use vireo_market::{Market, MarketSpec, MemberId};
+use vireo_market::{DateRoll, Market, MarketSpec, MemberId};
 use vireo_protocol::{Header, Parameters};
 use vireo_prover::testing::*;
+use vireo_replication::Continuity;
 use vireo_runtime::LogCommand;
 
 use crate::{
@@ -70,6 +71,8 @@ pub struct Fixture {
     pub acceptor: Acceptor,
     pub config: AcceptorConfig,
     last_connection: ConnectionId,
+    /// The monotonic time of the last restart, plus the outages since.
+    started_ms: u64,
 }
 
 impl Fixture {
@@ -97,6 +100,7 @@ impl Fixture {
             credentials,
             generation_bytes,
             max_events_per_burst: MAX_EVENTS_PER_BURST,
+            continuity: Continuity::default(),
         };
         let (calls, unsynced_commands, log, output, open_connections) = Default::default();
         let mut acceptor = Acceptor::new(config.clone(), &[]).unwrap();
@@ -114,6 +118,7 @@ impl Fixture {
             acceptor,
             config,
             last_connection: 0,
+            started_ms: 0,
         }
     }
 
@@ -123,13 +128,49 @@ impl Fixture {
         self.set_market(Market::try_from(spec).unwrap());
     }
 
+    /// Unlike [`Self::change_market`], it keeps earlier updates, and applies to the gateway and to later restarts too.
+    pub fn update_market(&mut self, change: impl FnOnce(&mut MarketSpec)) {
+        let mut spec = MarketSpec::clone(&self.config.market);
+        change(&mut spec);
+        self.config.market = Arc::new(Market::try_from(spec).unwrap());
+        self.gateway.market = self.config.market.clone();
+        self.set_market(Market::clone(&self.config.market));
+        self.advance_acceptor();
+    }
+
+    pub fn roll_date(&mut self, date: &str) {
+        self.update_market(|spec| {
+            let ledger_time_ms = spec.history.rolls.len() as u64 + 1;
+            spec.history.rolls.push(DateRoll { previous_date: spec.settlement_date, ledger_time_ms });
+            spec.settlement_date = date.parse().unwrap();
+        });
+    }
+
     pub fn set_market(&mut self, market: Market) {
         let market = Arc::new(market);
-        self.acceptor.set_directory(Directory { market, credentials: self.config.credentials.clone() });
+        self.acceptor
+            .set_directory(self.time, Directory { market, credentials: self.config.credentials.clone() });
     }
 
     /// Kills the process, which loses its connections, its unread output and its unsynced entries.
     pub fn restart_process(&mut self) {
+        self.started_ms = self.time.monotonic_ms;
+        self.config.continuity = Continuity { id: self.config.continuity.id + 1, prior_uptime_ms: 0 };
+        self.replace_acceptor();
+    }
+
+    /// Like [`Self::restart_process`], but another replica continues after `outage_ms`.
+    pub fn start_takeover(&mut self, outage_ms: u64) {
+        self.config.continuity.prior_uptime_ms = self.time.monotonic_ms - self.started_ms;
+        self.started_ms += outage_ms;
+        self.time = Time {
+            monotonic_ms: self.time.monotonic_ms + outage_ms,
+            utc: UtcTimestamp(self.time.utc.0 + outage_ms),
+        };
+        self.replace_acceptor();
+    }
+
+    fn replace_acceptor(&mut self) {
         (self.calls, self.unsynced_commands, self.output, self.open_connections) = Default::default();
         self.gateway.drop_events();
         let entries: Vec<_> = self.log.iter().map(|(_, entry)| entry.clone()).collect();
@@ -165,6 +206,7 @@ impl Fixture {
                 self.log.push((retention_key, entry));
                 Some(on_synced.unwrap_or_default())
             }
+            LogCommand::PutRows { .. } => unreachable!("FIX has no table"),
             LogCommand::Prune { below_retention_key } => {
                 self.log.retain(|(retention_key, _)| *retention_key >= below_retention_key);
                 Some(Vec::new())

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::{Digest, MerkleTree};
-use vireo_gateway::{api::*, front_end::Credentials};
+use vireo_gateway::{api::*, front_end::Credentials, resolve_date};
 use vireo_market::{Market, MemberId, RequestLine, compute_principal};
 use vireo_protocol::{
-    CertifiedHeader, Event, Mode, NetworkId, Nullifier, Party, ProvedRecord, Receipt, Record, TradeReference,
+    CertifiedHeader, Event, NetworkId, Nullifier, Party, ProvedRecord, Receipt, Record, TradeReference,
 };
 
 use crate::fixture::{CLIENT, DEALER, parse_member};
@@ -16,13 +16,21 @@ const PAGE_SIZE: usize = 3;
 /// The dealer's default answer to a price request.
 pub const REQUESTED_PRICE: &str = "1.0837";
 
+#[derive(Clone)]
+enum StreamEvent {
+    Trade(TradeUpdate),
+    Set(ObligationUpdate),
+}
+
 pub struct ModelGateway {
     network_id: NetworkId,
-    market: Arc<Market>,
+    pub market: Arc<Market>,
     credentials: Arc<Credentials>,
     certificate: Arc<CertifiedHeader>,
     pub orders: BTreeMap<(MemberId, String), (NewOrder, OrderStatus)>,
-    streams: BTreeMap<MemberId, Vec<TradeUpdate>>,
+    streams: BTreeMap<MemberId, Vec<StreamEvent>>,
+    /// The state of each booked trade, by order id.
+    pub obligations: BTreeMap<String, ObligationState>,
     epoch: u64,
     events: Vec<MemberEvent>,
     /// The quotes and declines, in order.
@@ -54,6 +62,7 @@ impl ModelGateway {
             certificate,
             orders,
             streams,
+            obligations: BTreeMap::new(),
             epoch: 1,
             events,
             answers,
@@ -103,8 +112,7 @@ impl ModelGateway {
                         self.submit_order(member, order).map(|_| Reply::OrderChecked { is_new: false }),
                     );
                 }
-                let error = self.order_error.map(|code| ApiError::new(code, "not accepted"));
-                error.map_or(Ok(Reply::OrderChecked { is_new: true }), Err)
+                self.check_order(&order).map(|()| Reply::OrderChecked { is_new: true })
             }
             Call::CancelOrder { member, order_id } => {
                 let status =
@@ -118,15 +126,38 @@ impl ModelGateway {
             Call::GetOrder { member, order_id } => self.get_order(member, order_id),
             Call::ListTradeUpdates { member, first_sequence } => {
                 let stream = self.streams.entry(member).or_default();
-                let updates: Vec<_> =
-                    stream.iter().skip(first_sequence as usize).take(PAGE_SIZE).cloned().collect();
+                let (mut updates, mut obligations) = (Vec::new(), Vec::new());
+                for event in stream.iter().skip(first_sequence as usize).take(PAGE_SIZE).cloned() {
+                    match event {
+                        StreamEvent::Trade(update) => updates.push(update),
+                        StreamEvent::Set(update) => obligations.push(update),
+                    }
+                }
                 let (next_sequence, event_count) =
-                    (first_sequence + updates.len() as u64, stream.len() as u64);
+                    (first_sequence + (updates.len() + obligations.len()) as u64, stream.len() as u64);
                 Ok(Reply::TradeUpdates(TradeUpdates {
                     updates,
                     payments: Vec::new(),
+                    obligations,
                     next_sequence,
                     event_count,
+                }))
+            }
+            Call::GetObligation { nullifier, .. } => {
+                let (order, _) =
+                    self.orders.values().find(|(_, status)| status.nullifier == nullifier).unwrap();
+                Ok(Reply::Obligation(ObligationStatus {
+                    nullifier,
+                    party: Party::Client,
+                    counterparty: None,
+                    lines: Vec::new(),
+                    settlement_date: None,
+                    due_date: None,
+                    state: self.obligations[&order.order_id],
+                    reason: None,
+                    cancellation: None,
+                    release_count: 0,
+                    booking_sequence: 0,
                 }))
             }
             Call::RequestPrices { order, .. } => {
@@ -160,11 +191,16 @@ impl ModelGateway {
     pub fn start_trade(&mut self, order_id: &str, price: &str) {
         let (order, status) = self.orders[&(parse_member(CLIENT), order_id.to_owned())].clone();
         assert_eq!(status.state, OrderState::Open);
+        let settlement_date = if order.mode.is_netted() {
+            resolve_date(&self.market, &order).unwrap()
+        } else {
+            self.market.settlement_date
+        };
         let create_line = |NewOrderLine { instrument, side, quantity, .. }| {
             let listed = self.market.get_instrument(&instrument).unwrap();
             let price = listed.parse_price(price).unwrap();
             let principal = compute_principal(quantity, price).unwrap();
-            let accrued = listed.compute_accrued(quantity, self.market.settlement_date).unwrap();
+            let accrued = listed.compute_accrued(quantity, settlement_date).unwrap();
             let accrued = self.accrued.unwrap_or(accrued);
             TradeLine {
                 instrument,
@@ -174,7 +210,7 @@ impl ModelGateway {
                 principal,
                 accrued,
                 cash: principal.strict_add_signed(accrued),
-                settlement_date: self.market.settlement_date,
+                settlement_date,
             }
         };
         let accepted = LedgerPosition { height: 7, ledger_time_ms: 700 };
@@ -183,17 +219,18 @@ impl ModelGateway {
             party: Party::Client,
             counterparty: Some(parse_member(DEALER)),
             venue: 0,
-            mode: order.mode,
+            mode: order.mode.get_ledger_mode(),
             lines: order.lines.into_iter().map(create_line).collect(),
             accepted,
             challenge_deadline_ledger_ms: None,
             was_challenged: false,
-            stage: if order.mode == Mode::Proven {
-                TradeStage::Settled(accepted)
-            } else {
-                TradeStage::Pending
+            stage: match order.mode {
+                OrderMode::Optimistic => TradeStage::Pending,
+                OrderMode::Proven => TradeStage::Settled(accepted),
+                OrderMode::Netted(_) => TradeStage::Booked(accepted),
             },
         };
+        self.obligations.extend(trade.is_netted().then(|| (order_id.to_owned(), ObligationState::Scheduled)));
         self.record_trade(order_id, trade, TradeChange::Started);
     }
 
@@ -206,6 +243,28 @@ impl ModelGateway {
             nullifier,
             stage,
         });
+    }
+
+    /// Records one event of a set that holds the obligations of `order_ids`.
+    pub fn advance_obligations(&mut self, order_ids: &[&str], step: ObligationStep) {
+        let (height, wall_time_ms) = (9, self.certificate.header.wall_time_ms);
+        let position = LedgerPosition { height, ledger_time_ms: 900 };
+        let end = ObligationEnd { position, wall_time_ms, tender_sequence: 0, final_sequence: 0 };
+        let state = match step {
+            ObligationStep::Settled => ObligationState::Settled(end),
+            ObligationStep::Cancelled => ObligationState::Cancelled(end),
+            _ => ObligationState::Scheduled,
+        };
+        self.obligations.extend(order_ids.iter().map(|id| ((*id).to_owned(), state)));
+        let nullifiers = Vec::from_iter(order_ids.iter().map(|id| self.get_status(id).nullifier));
+        for member in [CLIENT, DEALER] {
+            let stream = self.streams.entry(parse_member(member)).or_default();
+            let (sequence, is_own_set, nullifiers) =
+                (stream.len() as u64, member == CLIENT, nullifiers.clone());
+            let update = ObligationUpdate { sequence, height, wall_time_ms, step, is_own_set, nullifiers };
+            stream.push(StreamEvent::Set(update.clone()));
+            self.emit_event(member, EventKind::Obligations(update));
+        }
     }
 
     pub fn fail_order(&mut self, order_id: &str, failure: Failure, is_final: bool) {
@@ -247,7 +306,7 @@ impl ModelGateway {
                 wall_time_ms: receipt.get_header().wall_time_ms,
                 change: create_change(trade),
             };
-            self.streams.get_mut(&member).unwrap().push(update);
+            self.streams.get_mut(&member).unwrap().push(StreamEvent::Trade(update));
             self.events.push(MemberEvent { member, kind, receipt: Some(Arc::new(receipt)) });
         }
     }
@@ -270,15 +329,23 @@ impl ModelGateway {
         Receipt { certificate: self.certificate.clone(), proved: ProvedRecord { record, path } }
     }
 
+    fn check_order(&self, order: &NewOrder) -> Result<(), ApiError> {
+        match self.order_error {
+            Some(code) => Err(ApiError::new(code, "not accepted")),
+            None if order.mode.is_netted() => resolve_date(&self.market, order).map(drop),
+            None => Ok(()),
+        }
+    }
+
     fn submit_order(&mut self, member: MemberId, order: NewOrder) -> Result<Reply, ApiError> {
         let key = (member.clone(), order.order_id.clone());
-        match (self.orders.get(&key), self.order_error) {
-            (Some((original, _)), _) if !original.has_equal_terms(&order) => {
+        match self.orders.get(&key) {
+            Some((original, _)) if !original.has_equal_terms(&order) => {
                 return Err(ApiError::new(ErrorCode::Conflict, "in use"));
             }
-            (Some(_), _) => {}
-            (None, Some(code)) => return Err(ApiError::new(code, "not accepted")),
-            (None, None) => {
+            Some(_) => {}
+            None => {
+                self.check_order(&order)?;
                 let identity = self
                     .credentials
                     .list_identities()

@@ -434,7 +434,7 @@ fn reject_a_held_order_only_if_the_catch_up_corrects_a_term_that_it_states() {
     fixture.expect_messages(&client, &["35=A"]);
 
     fixture.change_market(|spec| {
-        for instrument in &mut spec.instruments {
+        for instrument in spec.instruments.iter_mut() {
             if let vireo_market::InstrumentKind::Bond(bond) = &mut instrument.kind {
                 bond.coupon_percent = "2.25".parse().unwrap();
             }

@@ -11,7 +11,7 @@ fn report_a_bond_trade_to_both_sides() {
     fixture.send_message(&mut client, "35=D|11=A1|55=[N/A]|48=US91282CLF67|54=1|38=1000000|40=2|44=99-24|453=2|448=trader|452=11|448=dealer-0|452=35|20001=O");
     fixture.expect_messages(&client, &["35=8|150=0|11=A1|48=US91282CLF67|22=4|38=1000000.00"]);
     let (order, status) = fixture.gateway.orders.values().next().unwrap().clone();
-    assert_eq!((order.dealers, order.mode), (vec![parse_member(DEALER)], Mode::Optimistic));
+    assert_eq!((order.dealers, order.mode), (vec![parse_member(DEALER)], Mode::Optimistic.into()));
     assert_eq!(order.lines[0].limit_price, Some(997_500_000_000));
 
     // The note has accrued 167 of 184 days at 3.875%.
@@ -469,9 +469,36 @@ fn start_no_order_from_the_log_of_a_backup() {
 
     let status = fixture.gateway.get_status("A1");
     assert!(matches!(status.state, vireo_gateway::api::OrderState::Failed { .. }), "{status:?}");
-    fixture.log_on(&mut client, "");
-    fixture.send_message(&mut client, "35=2|7=3|16=0");
-    fixture.expect_messages(&client, &["35=A", "150=4|11=A1", "35=4"]);
+    client.next_sequence = 1;
+    fixture.log_on(&mut client, "|141=Y");
+    fixture.expect_messages(&client, &["35=A", "150=0|11=A1", "150=4|11=A1"]);
+}
+
+#[test]
+fn refuse_a_logon_after_a_restore_until_one_resets_the_numbers() {
+    // The small generations renew the record of the requirement.
+    for (generation_bytes, is_in_backup) in [(1 << 20, true), (1, true), (1 << 20, false)] {
+        let mut fixture = Fixture::with_generation_bytes(generation_bytes);
+        let mut client = fixture.start_session(CLIENT);
+        let backup = if is_in_backup { fixture.log.clone() } else { Vec::new() };
+        fixture.submit_order(&mut client, "A1");
+        fixture.log = backup;
+        restore_backup(&mut fixture, 0);
+
+        for _ in 0..12 {
+            fixture.log_on(&mut client, "");
+            let logout = fixture.expect_messages(&client, &["35=5"]).remove(0);
+            assert!(logout.get_value(58).contains("ResetSeqNumFlag"), "{logout:?}");
+            fixture.restart_process();
+        }
+        client.next_sequence = 1;
+        fixture.log_on(&mut client, "|141=Y");
+        fixture.expect_messages(&client, &["35=A|34=1"]);
+        fixture.restart_process();
+
+        fixture.log_on(&mut client, "");
+        fixture.expect_messages(&client, &["35=A|34=2"]);
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ pub fn emit_request(fixture: &mut Fixture, lines: &[(&str, Side)], reference: &s
     fixture.gateway.emit_event(DEALER, EventKind::Request(create_request(lines, reference)));
 }
 
-fn create_request(lines: &[(&str, Side)], reference: &str) -> QuoteRequest {
+pub fn create_request(lines: &[(&str, Side)], reference: &str) -> QuoteRequest {
     let create_line = |&(instrument, side): &(&str, Side)| RequestedLine {
         instrument: instrument.parse().unwrap(),
         side,
@@ -21,6 +21,7 @@ fn create_request(lines: &[(&str, Side)], reference: &str) -> QuoteRequest {
         accrued: 0,
     };
     QuoteRequest {
+        is_netted: false,
         is_price_request: false,
         deadline_unix_ms: None,
         request_id: REQUEST_ID,

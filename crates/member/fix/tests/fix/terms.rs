@@ -56,8 +56,8 @@ fn refuse_an_order_whose_values_the_trade_would_not_meet() {
     let mut fixture = Fixture::new();
     let mut client = fixture.start_session(CLIENT);
     for (order, fields, tag) in [
-        (FX_ORDER, "63=2", 63),
-        (FX_ORDER, "63=3", 63),
+        (FX_ORDER, "63=2|20001=P", 63),
+        (FX_ORDER, "63=3|20001=O", 63),
         (FX_ORDER, "63=6", 63),
         (FX_ORDER, "63=M3", 63),
         (FX_ORDER, "63=M3|64=20270129", 63),
@@ -73,7 +73,7 @@ fn refuse_an_order_whose_values_the_trade_would_not_meet() {
         (BOND_ORDER, "167=REPO", 167),
         (BOND_ORDER, "223=4", 223),
         (BOND_ORDER, "541=20990101", 541),
-        (PACKAGE_ORDER, "63=3", 63),
+        (PACKAGE_ORDER, "63=3|20001=P", 63),
         (PACKAGE_ORDER, "587=M3", 587),
         (PACKAGE_ORDER, "609=OPT", 609),
     ] {
@@ -96,7 +96,7 @@ fn honour_the_terms_that_an_engine_commonly_states() {
         fixture.expect_messages(&client, &["150=0"]);
     }
     for (order, _) in fixture.gateway.orders.values() {
-        assert_eq!((&order.dealers[..], order.mode), (&[parse_member(DEALER)][..], Mode::Proven));
+        assert_eq!((&order.dealers[..], order.mode), (&[parse_member(DEALER)][..], Mode::Proven.into()));
     }
     let expected =
         [("EUR", "1.1"), ("USD", "1")].map(|(code, value)| (code.parse().unwrap(), value.parse().unwrap()));

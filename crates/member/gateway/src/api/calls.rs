@@ -1,12 +1,15 @@
 //! The calls of the member API and their replies.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use vireo_crypto::{Digest, PublicKey, impl_redacted_debug};
 use vireo_market::{
-    Asset, CommittedUpdate, Currency, Date, InstrumentId, MemberId, PricePublication, ReferenceValue,
+    Asset, CommittedUpdate, Currency, Date, InstrumentId, MemberId, PricePublication, ReferenceValue, Tenor,
 };
 use vireo_protocol::{
     BondBalance, Mode, Nullifier, Receipt, Side, VenueId, VenueStatus,
@@ -14,8 +17,8 @@ use vireo_protocol::{
 };
 
 use super::{
-    ApiError, Balances, Controls, DealerLimits, EventBatch, EventPoll, FailedOrder, LedgerPosition,
-    OrderStatus, QuoteState, StreamHead, TradeUpdates,
+    ApiError, Balances, Controls, CreditControls, CreditLimit, DealerLimits, EventBatch, EventPoll, Exposure,
+    FailedOrder, Holds, LedgerPosition, OrderStatus, QuoteState, StreamHead, TradeUpdates,
 };
 
 /// The length limit of an order id, a payment id and an operation id.
@@ -39,6 +42,39 @@ pub struct NewOrderLine {
 
 impl_redacted_debug!(NewOrderLine);
 
+/// How an order settles. The first two variants have the encodings of [`Mode`], which stored orders use.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderMode {
+    Optimistic,
+    Proven,
+    /// The trade needs credit instead of notes, is always proven, and settles net on its value date. That is the tenor's
+    /// date, which must equal a stated [`NewOrder::settlement_date`]. With neither, it is the regular date.
+    Netted(Option<Tenor>),
+}
+
+impl OrderMode {
+    pub fn is_netted(self) -> bool {
+        matches!(self, Self::Netted(_))
+    }
+
+    /// Returns the mode in which the order's trade is meant to reach the ledger.
+    pub fn get_ledger_mode(self) -> Mode {
+        if self == Self::Optimistic { Mode::Optimistic } else { Mode::Proven }
+    }
+}
+
+impl From<Mode> for OrderMode {
+    fn from(mode: Mode) -> Self {
+        match mode {
+            Mode::Optimistic => Self::Optimistic,
+            Mode::Proven => Self::Proven,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NewOrder {
     /// Unique for the member. One id gives at most one trade.
@@ -46,12 +82,13 @@ pub struct NewOrder {
     /// Free text that the dealers see, of at most [`vireo_market::MAX_REFERENCE_BYTES`].
     pub reference: String,
     pub lines: Vec<NewOrderLine>,
-    /// Empty for every other dealer at the time of each attempt. A suspended dealer is not asked.
+    /// Empty for every other dealer at the time of each attempt. A suspended or frozen dealer is not asked.
     pub dealers: Vec<MemberId>,
-    pub mode: Mode,
+    pub mode: OrderMode,
     /// 1, or 2 to send each attempt to two venues at once.
     pub path_count: u8,
-    /// With a date, the order fails rather than trade for another. Without, each attempt takes the market's.
+    /// With a date, the order fails rather than trade for another. Without, each attempt takes the market's, or
+    /// that of its tenor. Only a netted order can state a later date.
     pub settlement_date: Option<Date>,
     /// How long after its acceptance the order may trade: from the quote timeout plus [`MIN_LIFETIME_MARGIN_MS`] to
     /// [`MAX_LIFETIME_MS`]. The default is four quote timeouts plus 26 s.
@@ -76,7 +113,7 @@ pub struct NewOrderV1 {
     reference: String,
     lines: Vec<NewOrderLine>,
     dealers: Vec<MemberId>,
-    mode: Mode,
+    mode: OrderMode,
     path_count: u8,
     settlement_date: Option<Date>,
 }
@@ -284,6 +321,76 @@ pub enum Call {
         member: MemberId,
         order: NewOrder,
     },
+    GetCredit {
+        member: MemberId,
+    },
+    SetCreditLimits {
+        member: MemberId,
+        limits: BTreeMap<MemberId, CreditLimit>,
+    },
+    SetHolds {
+        member: MemberId,
+        holds: Holds,
+    },
+    ListExposures {
+        member: MemberId,
+        after_counterparty: Option<MemberId>,
+    },
+    ListObligations {
+        member: MemberId,
+        cursor: Option<super::ObligationCursor>,
+    },
+    GetObligation {
+        member: MemberId,
+        nullifier: Nullifier,
+    },
+    GetFunding {
+        member: MemberId,
+        date: Option<Date>,
+    },
+    UpdateCancellation {
+        member: MemberId,
+        nullifier: Nullifier,
+        action: super::CancellationAction,
+    },
+    /// See [`super::GatewayClient::read_wallet_snapshot`].
+    GetSnapshotChunk {
+        member: MemberId,
+        max_height: u64,
+        index: u32,
+    },
+    /// See [`super::GatewayClient::update_credit_limits`].
+    UpdateCreditLimits {
+        member: MemberId,
+        limits: BTreeMap<MemberId, CreditLimit>,
+    },
+    /// See [`super::GatewayClient::update_holds`].
+    UpdateHolds {
+        member: MemberId,
+        holds: Holds,
+        is_held: bool,
+    },
+    ListFrozenAccounts,
+    /// It needs an operator key.
+    ForUser(Box<super::UserCall>),
+    ListUsers {
+        member: MemberId,
+    },
+    ChangeUser {
+        member: MemberId,
+        user_id: String,
+        change: super::UserChange,
+    },
+    ListAuditEntries {
+        member: MemberId,
+        first_index: u64,
+        max_count: u32,
+    },
+    /// Fails as `Unauthorized` unless the caller has any of `accepted_scopes`. It does not wait for the catch-up.
+    CheckScopes {
+        member: MemberId,
+        accepted_scopes: super::Scopes,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -294,14 +401,26 @@ pub(crate) enum Setting {
     Limits,
     KillSwitch,
     Venues,
+    CreditLimits,
+    Holds,
 }
 
 impl Call {
+    /// The first byte of an encoded [`Call::ForUser`].
+    pub(super) const FOR_USER_TAG: u8 = 48;
+
+    /// Returns the call within a [`Call::ForUser`], or else `self`.
+    pub(crate) fn get_inner_call(&self) -> &Self {
+        if let Self::ForUser(user_call) = self { &user_call.call } else { self }
+    }
+
     pub(crate) fn get_setting(&self) -> Option<(&MemberId, Setting)> {
-        match self {
+        match self.get_inner_call() {
             Self::SetDealerLimits { member, .. } => Some((member, Setting::Limits)),
             Self::SetKillSwitch { member, .. } => Some((member, Setting::KillSwitch)),
             Self::SetVenues { member, .. } => Some((member, Setting::Venues)),
+            Self::SetCreditLimits { member, .. } => Some((member, Setting::CreditLimits)),
+            Self::SetHolds { member, .. } => Some((member, Setting::Holds)),
             _ => None,
         }
     }
@@ -354,11 +473,22 @@ pub enum Reply {
     Venues(Vec<VenueId>),
     BlockTime {
         wall_time_ms: u64,
+        ledger_time_ms: u64,
     },
     OpenOrders(Vec<OrderStatus>),
     Prices(super::PriceReport),
     MarketChecked,
     OrderHeld,
+    Credit(CreditControls),
+    Exposures(Vec<Exposure>),
+    Obligations(super::ObligationPage),
+    Obligation(super::ObligationStatus),
+    Funding(super::FundingReport),
+    SnapshotChunk(Option<super::SnapshotChunk>),
+    FrozenAccounts(BTreeSet<PublicKey>),
+    Users(Vec<super::User>),
+    AuditEntries(super::AuditPage),
+    ScopesChecked,
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

@@ -1,7 +1,7 @@
 //! The typed asynchronous client of one gateway.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, Mutex, Weak},
     time::Duration,
 };
@@ -14,13 +14,13 @@ use tokio::{
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_market::{InstrumentId, Market, MemberId};
 use vireo_protocol::{Nullifier, Receipt, VenueId};
-use vireo_transport::{Endpoint, EndpointConfig, LocalPeer};
+use vireo_transport::{Endpoint, EndpointConfig, LocalPeer, split_addresses};
 
 use super::{
-    ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
+    Actor, ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
     EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, OrderState, OrderStatus,
-    QuoteState, Reply, StreamHead, StreamItem, TradeStage, TradeUpdates, VenueReport,
-    connection::{Command, Connection, Link},
+    QuoteState, Reply, StreamHead, StreamItem, TradeStage, TradeUpdates, UserCall, VenueReport,
+    connection::{Command, Connection, HEARTBEAT_INTERVAL, Link},
 };
 
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -33,12 +33,12 @@ const SUBMISSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
-    /// One of the `api_keys` or `operator_keys` of the gateway's members file. A gateway keeps one connection
-    /// for each key, so two clients that run at once need two keys.
+    /// One of the `api_keys` or `operator_keys` of the gateway's members file, or a key from [`super::derive_user_key`].
+    /// A gateway keeps one connection for each key, so two clients that run at once need two keys.
     pub api_key: SigningKey,
     /// The gateway's node key.
     pub gateway: PublicKey,
-    /// The gateway's `host:port`.
+    /// The gateway's `host:port`, or a comma-separated list with that of each replica.
     pub address: String,
     /// How long a call is repeated before it fails with [`ErrorCode::Timeout`].
     pub call_timeout: Duration,
@@ -65,12 +65,13 @@ struct OpenOrder {
 
 /// Clones share one connection, on which concurrent calls are pipelined and batched.
 ///
-/// The client dials when it first needs to, reconnects by itself, and repeats each call until it has a reply.
+/// The client dials when it first needs to, reconnects by itself, follows a takeover, and repeats each call until it has a reply.
 #[derive(Clone)]
 pub struct GatewayClient {
     commands: mpsc::Sender<Command>,
     call_timeout: Duration,
     open_orders: Arc<Mutex<OpenOrders>>,
+    actor: Option<Actor>,
 }
 
 /// Sends a call and returns the value of the expected variant of [`Reply`].
@@ -89,10 +90,12 @@ impl GatewayClient {
     /// Starts the client on the current Tokio runtime.
     pub async fn start(config: ClientConfig) -> anyhow::Result<Self> {
         let mut endpoint_config = EndpointConfig::new(config.api_key);
+        let has_replicas = split_addresses(&config.address).count() > 1;
+        endpoint_config.silence_timeout = HEARTBEAT_INTERVAL / 2;
         endpoint_config.addresses = [(config.gateway, config.address)].into_iter().collect();
         endpoint_config.trusted_peers.insert(config.gateway);
         let (endpoint, events) = Endpoint::start(endpoint_config).await?;
-        let link = Link::Remote { endpoint, events, gateway: config.gateway };
+        let link = Link::Remote { endpoint, events, gateway: config.gateway, has_replicas };
         Ok(Self::start_on_link(link).with_call_timeout(config.call_timeout))
     }
 
@@ -104,7 +107,7 @@ impl GatewayClient {
     fn start_on_link(link: Link) -> Self {
         let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         tokio::spawn(Connection::new(link).run(command_receiver));
-        Self { commands, call_timeout: DEFAULT_CALL_TIMEOUT, open_orders: Arc::default() }
+        Self { commands, call_timeout: DEFAULT_CALL_TIMEOUT, open_orders: Arc::default(), actor: None }
     }
 
     /// Returns a client on the same connection with another [`ClientConfig::call_timeout`].
@@ -112,7 +115,16 @@ impl GatewayClient {
         Self { call_timeout, ..self }
     }
 
+    /// Returns a client on the same connection that makes each call as a [`Call::ForUser`] of `actor`.
+    pub fn with_actor(self, actor: Actor) -> Self {
+        Self { actor: Some(actor), ..self }
+    }
+
     pub async fn send_call(&self, call: Call) -> Result<Reply, ApiError> {
+        let call = match self.actor.clone() {
+            Some(actor) => Call::ForUser(Box::new(UserCall { actor, call })),
+            None => call,
+        };
         let (reply_sender, reply) = oneshot::channel();
         let exchange = async {
             self.commands.send(Command { call, reply_sender }).await.ok()?;
@@ -312,9 +324,9 @@ impl GatewayClient {
         call!(self, Call::GetVenue { venue, min_height }, Reply::Venue(report) => report)
     }
 
-    /// Returns the Unix time of the certified block at `height`.
-    pub async fn get_block_time_ms(&self, height: u64) -> Result<u64, ApiError> {
-        call!(self, Call::GetBlockTime { height }, Reply::BlockTime { wall_time_ms } => wall_time_ms)
+    /// Returns the Unix time and the ledger time of the certified block at `height`.
+    pub async fn get_block_times_ms(&self, height: u64) -> Result<(u64, u64), ApiError> {
+        call!(self, Call::GetBlockTime { height }, Reply::BlockTime { wall_time_ms, ledger_time_ms } => (wall_time_ms, ledger_time_ms))
     }
 
     /// Returns a page of the member's orders that have neither traded nor finally failed, in order of nullifier.
@@ -324,6 +336,11 @@ impl GatewayClient {
         after_nullifier: Option<Nullifier>,
     ) -> Result<Vec<super::OrderStatus>, ApiError> {
         call!(self, Call::ListOpenOrders { member, after_nullifier }, Reply::OpenOrders(orders) => orders)
+    }
+
+    /// Returns the accounts that are frozen as of the latest block that the gateway has read.
+    pub async fn list_frozen_accounts(&self) -> Result<BTreeSet<PublicKey>, ApiError> {
+        call!(self, Call::ListFrozenAccounts, Reply::FrozenAccounts(accounts) => accounts)
     }
 
     /// Returns once the member's events are certified complete at `min_height` or later.
@@ -518,7 +535,7 @@ fn rank_status(status: &OrderStatus) -> u8 {
             TradeStage::Pending => 1,
             TradeStage::Challenged { .. } => 2,
             TradeStage::Defended => 3,
-            TradeStage::Settled(_) | TradeStage::Rejected(_) => 4,
+            TradeStage::Settled(_) | TradeStage::Rejected(_) | TradeStage::Booked(_) => 4,
         },
     }
 }

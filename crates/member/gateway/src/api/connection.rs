@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use vireo_crypto::PublicKey;
-use vireo_protocol::wire::Envelope;
+use vireo_protocol::wire::{Channel, Envelope};
 use vireo_transport::{Endpoint, LocalPeer, TransportEvent};
 
 use super::{ApiError, Call, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALLS_PER_MESSAGE, Reply};
@@ -20,6 +20,9 @@ use super::{ApiError, Call, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALL
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
 /// How long calls wait after a connection fails, before they dial again.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a client with an open call waits in silence before it sends a heartbeat to a gateway with replicas. While
+/// those have no answer, the transport dials the other replicas.
+pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 
 pub(super) struct Command {
     pub call: Call,
@@ -33,8 +36,16 @@ struct OpenCall {
 }
 
 pub(super) enum Link {
-    Remote { endpoint: Endpoint, events: mpsc::Receiver<TransportEvent>, gateway: PublicKey },
-    Local { peer: LocalPeer, core_thread: Thread },
+    Remote {
+        endpoint: Endpoint,
+        events: mpsc::Receiver<TransportEvent>,
+        gateway: PublicKey,
+        has_replicas: bool,
+    },
+    Local {
+        peer: LocalPeer,
+        core_thread: Thread,
+    },
 }
 
 impl Link {
@@ -47,6 +58,12 @@ impl Link {
                     core_thread.unpark();
                 }
             }
+        }
+    }
+
+    fn send_heartbeat(&self) {
+        if let Self::Remote { endpoint, gateway, .. } = self {
+            endpoint.dial_peer(*gateway);
         }
     }
 
@@ -67,14 +84,17 @@ impl Link {
 /// A busy core sleeps between bursts. These calls wake it, since a dealer may make hundreds of them in sequence within
 /// one quote timeout.
 fn is_dealer_answer(call: &Call) -> bool {
-    matches!(call, Call::ListRequestInstruments { .. } | Call::Quote { .. } | Call::Decline { .. })
+    matches!(
+        call.get_inner_call(),
+        Call::ListRequestInstruments { .. } | Call::Quote { .. } | Call::Decline { .. }
+    )
 }
 
 /// Returns whether a copy of `call` can have an effect after an earlier copy has failed with `error`.
 fn may_accept_later_copy(call: &Call, error: &ApiError) -> bool {
     error.code == ErrorCode::Overloaded
         || matches!(
-            call,
+            call.get_inner_call(),
             Call::SubmitOrder { .. }
                 | Call::SubmitCancelledOrder { .. }
                 | Call::ResumeOrder { .. }
@@ -93,31 +113,48 @@ pub(super) struct Connection {
     /// Each unanswered call with the time at which it is next sent.
     calls: HashMap<u64, (OpenCall, Instant)>,
     send_times: BTreeSet<(Instant, u64)>,
+    /// The time of the last message from the gateway or the last heartbeat to it.
+    silent_since: Instant,
+    /// When the calls that the last lost connection carried are sent again, unless a new one exists earlier.
+    reconnect_time: Instant,
 }
 
 impl Connection {
     pub fn new(link: Link) -> Self {
         // A random start keeps a late reply to an earlier process with the same key from matching a call.
         let next_call_id = rand::random::<u64>() >> 1;
-        Self { link, next_call_id, calls: HashMap::new(), send_times: BTreeSet::new() }
+        let now = Instant::now();
+        Self {
+            link,
+            next_call_id,
+            calls: HashMap::new(),
+            send_times: BTreeSet::new(),
+            silent_since: now,
+            reconnect_time: now,
+        }
     }
 
     /// Runs until every sender of `commands` is dropped.
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         let mut new_commands = Vec::new();
+        let has_replicas = matches!(self.link, Link::Remote { has_replicas: true, .. });
         loop {
             let send_time = self.send_times.first().map(|(time, _)| *time);
             tokio::select! {
-                            command_count = commands.recv_many(&mut new_commands, MAX_CALLS_PER_MESSAGE) => {
-                                if command_count == 0 {
-                                    return;
-                                }
-                                let now = Instant::now();
-            new_commands.drain(..).for_each(|command| self.start_call(command, now));
-                            }
-                            Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
-                            () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
-                        }
+                command_count = commands.recv_many(&mut new_commands, MAX_CALLS_PER_MESSAGE) => {
+                    if command_count == 0 {
+                        return;
+                    }
+                    let now = Instant::now();
+                    new_commands.drain(..).for_each(|command| self.start_call(command, now));
+                }
+                Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
+                () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
+                () = sleep_until(self.silent_since + HEARTBEAT_INTERVAL), if has_replicas && send_time.is_some() => {
+                    self.silent_since = Instant::now();
+                    self.link.send_heartbeat();
+                }
+            }
             self.send_due_calls().await;
         }
     }
@@ -139,20 +176,33 @@ impl Connection {
     }
 
     fn handle_event(&mut self, event: TransportEvent) {
+        let now = Instant::now();
         match event {
-            TransportEvent::Message(envelope) => match envelope.decode() {
-                Ok(GatewayResponse(replies)) => {
-                    replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
+            TransportEvent::Message(envelope) => {
+                self.silent_since = now;
+                match envelope.decode() {
+                    Ok(GatewayResponse(replies)) => {
+                        replies.into_iter().for_each(|(call_id, reply)| self.handle_reply(call_id, reply));
+                    }
+                    Err(_) if envelope.channel == Channel::Status => {}
+                    Err(error) => tracing::warn!(%error, "the gateway sent an invalid response"),
                 }
-                Err(error) => tracing::warn!(%error, "the gateway sent an invalid response"),
-            },
-            TransportEvent::Disconnected(_) => {
-                let send_time = Instant::now() + RECONNECT_INTERVAL;
-                self.calls.values_mut().for_each(|(_, time)| *time = send_time.min(*time));
-                self.send_times = self.calls.iter().map(|(call_id, (_, time))| (*time, *call_id)).collect();
             }
-            TransportEvent::Connected(_) => {}
+            TransportEvent::Disconnected(_) => {
+                let reconnect_time = now + RECONNECT_INTERVAL;
+                self.reconnect_time = reconnect_time;
+                self.reschedule_calls(|time| time.min(reconnect_time));
+            }
+            TransportEvent::Connected(_) => {
+                let reconnect_time = self.reconnect_time;
+                self.reschedule_calls(|time| if time <= reconnect_time { now } else { time });
+            }
         }
+    }
+
+    fn reschedule_calls(&mut self, get_send_time: impl Fn(Instant) -> Instant) {
+        self.calls.values_mut().for_each(|(_, time)| *time = get_send_time(*time));
+        self.send_times = self.calls.iter().map(|(call_id, (_, time))| (*time, *call_id)).collect();
     }
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
@@ -173,7 +223,10 @@ impl Connection {
             // A new call could again take longer than the resend interval, so this one asks for its stored refusal.
             Err(ApiError { code: ErrorCode::Refused | ErrorCode::InsufficientFunds, .. })
                 if copy_count > 1
-                    && matches!(command.call, Call::SubmitPayment { .. } | Call::WithdrawBond { .. }) =>
+                    && matches!(
+                        command.call.get_inner_call(),
+                        Call::SubmitPayment { .. } | Call::WithdrawBond { .. }
+                    ) =>
             {
                 self.schedule_call(call_id, OpenCall { command, copy_count: 0 }, Instant::now());
             }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 #[repr(u8)]
 pub enum ErrorCode {
-    /// The caller's key may not act for the member, or is not an operator key.
+    /// The caller's key may not act for the member, its user lacks a scope, or it is not an operator key.
     Unauthorized = 1,
     InvalidArgument = 2,
     NotFound = 3,

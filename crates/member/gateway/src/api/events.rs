@@ -33,6 +33,8 @@ pub enum EventKind {
     Trade(TradeStatus),
     /// A deposit, split, transfer or withdrawal changed the member's notes. A split has no `update`.
     Payment { nullifier: Nullifier, kind: PaymentKind, update: Option<Box<PaymentUpdate>> },
+    /// A set of the member's obligations was tendered, settled, released or cancelled.
+    Obligations(super::ObligationUpdate),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -110,6 +112,11 @@ impl EncodedEvent {
         let (prefix, record) = (encode(&(member, kind)), encode(&record));
         let certificate = receipt.map(|receipt| receipt.certificate.clone());
         Self { record_offset: prefix.len(), bytes: [prefix, record].concat().into(), certificate }
+    }
+
+    /// Excludes the certificate, which the events of a block share.
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
     }
 }
 

@@ -16,9 +16,12 @@ pub struct HostedMember {
     pub seed: Secret,
     /// The transport keys that may act for this member. One key may serve many members.
     pub api_keys: Vec<PublicKey>,
-    /// The SHA-256 of each token that may act for this member through REST or FIX. Without one, neither admits it.
+    /// The SHA-256 of each token with which [`super::OWNER_USER_ID`] acts for this member through REST or FIX.
     #[serde(default)]
     pub token_hashes: Vec<Digest>,
+    /// The same for [`super::FIX_USER_ID`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fix_token_hashes: Vec<Digest>,
     /// Whether the member's tokens may challenge claims, which risks the gateway's bond.
     #[serde(default)]
     pub may_challenge: bool,
@@ -26,7 +29,14 @@ pub struct HostedMember {
 
 impl HostedMember {
     pub fn new(id: MemberId, seed: Secret, api_keys: Vec<PublicKey>) -> Self {
-        Self { id, seed, api_keys, token_hashes: Vec::new(), may_challenge: false }
+        Self {
+            id,
+            seed,
+            api_keys,
+            token_hashes: Vec::new(),
+            fix_token_hashes: Vec::new(),
+            may_challenge: false,
+        }
     }
 }
 

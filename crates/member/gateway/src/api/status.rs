@@ -64,6 +64,8 @@ pub enum TradeStage {
     Settled(LedgerPosition),
     /// Final: the claim lost its challenge, and the legs were refunded.
     Rejected(LedgerPosition),
+    /// Final for the order, and no settlement: the netted trade is an obligation until its value date.
+    Booked(LedgerPosition),
 }
 
 /// A trade that is on the ledger.
@@ -76,7 +78,7 @@ pub struct TradeStatus {
     /// `None` if the other account is not in the market file.
     pub counterparty: Option<MemberId>,
     pub venue: VenueId,
-    /// The mode in which the ledger accepted the trade, which may differ from the order's.
+    /// The mode in which the ledger accepted the trade, which may differ from the order's. A netted trade is proven.
     pub mode: Mode,
     /// Empty if the trade's memo does not open its commitments, which only a false claim causes.
     pub lines: Vec<TradeLine>,
@@ -90,7 +92,11 @@ pub struct TradeStatus {
 
 impl TradeStatus {
     pub fn is_final(&self) -> bool {
-        matches!(self.stage, TradeStage::Settled(_) | TradeStage::Rejected(_))
+        matches!(self.stage, TradeStage::Settled(_) | TradeStage::Rejected(_) | TradeStage::Booked(_))
+    }
+
+    pub fn is_netted(&self) -> bool {
+        matches!(self.stage, TradeStage::Booked(_))
     }
 }
 
@@ -132,6 +138,8 @@ pub enum Failure {
     Cancelled,
     /// There was no trade, and a dealer did not answer within the quote timeout.
     QuoteTimeout,
+    /// No dealer of the netted order has room under the member's own credit limits.
+    CreditLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -172,7 +180,7 @@ pub enum OrderState {
 pub enum OrderPhase {
     /// It waits for the network, which is overloaded or out of reach.
     Queued,
-    /// It waits for notes that other orders, quotes or payments hold.
+    /// It waits for notes or credit that other orders, quotes or payments hold.
     Reserving,
     /// An attempt is at a venue.
     Auctioning,
@@ -269,6 +277,9 @@ pub struct QuoteRequest {
     pub lines: Vec<RequestedLine>,
     /// The date to which the lines' interest accrues. Around a roll it can be the previous business date.
     pub settlement_date: Date,
+    /// Whether the trade would settle net on `settlement_date`. Only a client with credit can ask for that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_netted: bool,
     /// Whether the client sees the price first, and may accept it at any time within its lifetime.
     #[serde(default)]
     pub is_price_request: bool,
@@ -293,10 +304,12 @@ pub enum DeclineReason {
     SizeLimit,
     /// A price is outside its band.
     PriceBand,
-    /// The operators have suspended the dealer.
+    /// The operators have suspended or frozen the dealer, or frozen the client.
     Suspended,
     /// The client has too many unfilled requests, or the ledger has refused its notes.
     ClientLimit,
+    /// The booked trades with the client leave no room under its [`super::CreditLimit`].
+    CreditLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

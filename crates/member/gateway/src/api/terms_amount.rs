@@ -2,7 +2,7 @@
 
 use vireo_market::{convert_price_to_rate, find_pair_id, invert_side};
 
-use super::TradeLine;
+use super::{ObligationLine, TradeLine};
 
 impl TradeLine {
     /// Returns the line of a terms instrument as the same exchange in its pair, and any other line unchanged.
@@ -17,5 +17,14 @@ impl TradeLine {
             cash: self.quantity,
             ..*self
         }
+    }
+}
+
+impl ObligationLine {
+    /// Like [`TradeLine::convert_to_listed`].
+    pub fn convert_to_listed(&self) -> Self {
+        let Some(instrument) = find_pair_id(&self.instrument) else { return self.clone() };
+        let (side, price) = (invert_side(self.side), convert_price_to_rate(self.price));
+        Self { instrument, side, quantity: self.cash, price, cash: self.quantity }
     }
 }

@@ -14,7 +14,9 @@ pub fn find_sequence(account: PublicKey, receipt: &Receipt) -> Option<u64> {
 
 /// Returns the `order_alias` of the request, if `receipt` starts a trade whose dealer is `account`.
 pub fn find_order_alias(account: PublicKey, receipt: &Receipt) -> Option<OrderAlias> {
-    let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = receipt.get_event() else {
+    let (Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. }) =
+        receipt.get_event()
+    else {
         return None;
     };
     OrderAlias::from_trade(effects).filter(|_| effects.reference.dealer == account)
@@ -22,7 +24,7 @@ pub fn find_order_alias(account: PublicKey, receipt: &Receipt) -> Option<OrderAl
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TradeChange {
-    /// The ledger accepted the claim, or settled the proven trade.
+    /// The ledger accepted the claim, settled the proven trade, or booked the netted one.
     Started(TradeStatus),
     /// The claim of an earlier [`TradeChange::Started`] moved to `stage`.
     Advanced { nullifier: Nullifier, stage: TradeStage },
@@ -49,6 +51,8 @@ pub struct TradeUpdates {
     pub updates: Vec<TradeUpdate>,
     /// The payments among the same events.
     pub payments: Vec<PaymentUpdate>,
+    /// The steps of netted trades after their booking, among the same events.
+    pub obligations: Vec<super::ObligationUpdate>,
     pub next_sequence: u64,
     /// The number of the account's events that the gateway has applied. Later ones arrive in its event stream.
     pub event_count: u64,
@@ -63,7 +67,9 @@ impl TradeUpdate {
         status: TradeStatus,
     ) -> Option<Self> {
         let change = match receipt.get_event() {
-            Event::TradeSettled(_) | Event::ClaimAccepted { .. } => TradeChange::Started(status),
+            Event::TradeSettled(_) | Event::TradeBooked(_) | Event::ClaimAccepted { .. } => {
+                TradeChange::Started(status)
+            }
             _ => TradeChange::Advanced { nullifier: status.nullifier, stage: status.stage },
         };
         let (sequence, header) = (find_sequence(account, receipt)?, receipt.get_header());

@@ -12,7 +12,7 @@ use super::{
     Dealers,
     funding::{AwardTerms, FundingAction},
     quote_state::{QuoteAction, QuoteEvent, Stage},
-    requests::{FORGERY_BUDGET, push_deferred},
+    requests::{FORGERY_BUDGET, MAX_BACKLOG_MESSAGES, MAX_DEFERRED_MESSAGES, push_deferred},
     signing::UnsignedMessage,
 };
 use crate::{
@@ -28,16 +28,22 @@ impl Dealers {
         awards.into_iter().for_each(|award| self.handle_award(context, sender, award));
     }
 
+    pub(super) fn handle_deferred_awards(&mut self, context: &mut Context) {
+        for (sender, award) in std::mem::take(&mut self.deferred_awards) {
+            self.handle_award(context, sender, award);
+        }
+    }
+
     /// The kill switch and the dealer's limits do not void a signed quote.
-    pub(super) fn handle_award(&mut self, context: &mut Context, sender: PublicKey, award: Award) {
+    fn handle_award(&mut self, context: &mut Context, sender: PublicKey, mut award: Award) {
         let dealer = context.accounts.find_account(&award.dealer);
         let Some((dealer, node)) = dealer.zip(context.venues.find_node(&sender)) else { return };
         if context.complete.is_none() || self.is_fenced {
             self.has_fenced_messages |= self.is_fenced;
-            return push_deferred(&mut self.deferred_awards, (sender, award));
+            return push_deferred(&mut self.deferred_awards, (sender, award), MAX_BACKLOG_MESSAGES);
         }
         let key = (award.order_digest, dealer);
-        if let Some(resent) = award.resent {
+        if let Some(resent) = award.resent.take() {
             match self.quotes.get(&key).filter(|open| open.get_stage() != Stage::Shown) {
                 None => self.adopt_quote(context, sender, key, *resent),
                 // A lost log has made the gateway answer twice, and only one quote's notes may be in flight.
@@ -57,10 +63,17 @@ impl Dealers {
         if !is_admitted || !is_live {
             return;
         }
+        if self.awaits_earlier_outcome(context.now_ms, key) {
+            return push_deferred(&mut self.deferred_awards, (sender, award), MAX_DEFERRED_MESSAGES);
+        }
         let open = &mut self.quotes[&key];
         let is_new_member = !open.awarders.contains(&sender);
         open.awarders.extend(is_new_member.then_some(sender));
         match (open.apply_event(QuoteEvent::Award), open.reservation) {
+            (QuoteAction::ReserveNotes, _) if open.get_order().is_netted => {
+                self.reserve_credit(context, key, sender)
+            }
+            (QuoteAction::RenewFunding, _) if open.get_order().is_netted => self.send_funding(key, sender),
             (QuoteAction::ReserveNotes, _) => {
                 let (award, related_ids) = self.create_award_terms(key, sender);
                 let Context { accounts, now_ms, rng, .. } = context;
@@ -80,6 +93,9 @@ impl Dealers {
             }
             (QuoteAction::None, Some(id)) if open.awarders.len() >= DECISION_WEAK_QUORUM => {
                 self.reservations.confirm_award(id)
+            }
+            (QuoteAction::None, None) if open.awarders.len() >= DECISION_WEAK_QUORUM => {
+                self.confirm_credit_award(context, key)
             }
             (QuoteAction::SendFunding, _) => self.send_funding(key, sender),
             _ => {}
@@ -143,9 +159,13 @@ impl Dealers {
     pub(super) fn apply_funding_actions(&mut self, context: &mut Context) {
         for action in self.reservations.take_actions() {
             match action {
-                FundingAction::Sign { dealer, attempts, inputs } => attempts
-                    .into_iter()
-                    .for_each(|digest| self.sign_funding(context, (digest, dealer), &inputs)),
+                FundingAction::Sign { dealer, attempts, inputs } => attempts.into_iter().for_each(|digest| {
+                    self.sign_funding(
+                        context,
+                        (digest, dealer),
+                        Some(&inputs[..]).filter(|inputs| !inputs.is_empty()),
+                    )
+                }),
                 FundingAction::Distrust(pair) => self.client_limits.distrust_client(pair),
                 // The venue's reports may not have reached a gateway without its lease.
                 FundingAction::CountFailedMatch(..) if self.is_fenced => {}
@@ -157,20 +177,20 @@ impl Dealers {
         }
     }
 
-    fn sign_funding(&mut self, context: &mut Context, key: QuoteKey, inputs: &[GroupId]) {
+    /// Signs a funded quote on `inputs`, which are empty for a netted one, or a shortfall if they are `None`.
+    pub(super) fn sign_funding(&mut self, context: &mut Context, key: QuoteKey, inputs: Option<&[GroupId]>) {
         let (open, account) = (&mut self.quotes[&key], &context.accounts[key.1]);
         if open.apply_event(QuoteEvent::Allocation) != QuoteAction::SignFunding {
             return;
         }
-        let message = if inputs.is_empty() {
-            UnsignedMessage::Shortfall
-        } else {
-            UnsignedMessage::FundedQuote {
+        let message = match inputs {
+            None => UnsignedMessage::Shortfall,
+            Some(inputs) => UnsignedMessage::FundedQuote {
                 record: open.answered.clone().expect("an awarded quote has a record"),
                 inputs: inputs.to_vec(),
                 funding: account.create_funding(inputs),
                 memo_salt: open.order_alias.create_memo_salt(&mut context.rng),
-            }
+            },
         };
         self.signing_rounds.push_task((key, account.keys.clone(), message));
     }

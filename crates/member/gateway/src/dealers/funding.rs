@@ -156,11 +156,15 @@ impl Reservations {
         (!self.reservations.is_empty()).then_some(self.next_check_ms)
     }
 
+    pub fn is_certified(&self, id: ReservationId) -> bool {
+        self.reservations
+            .get(&id)
+            .is_some_and(|reservation| matches!(reservation.hold, Hold::Certified { .. }))
+    }
+
     /// Returns whether the reservation `id` holds notes for a certified trade of at least `legs`.
     pub fn is_certified_for(&self, id: ReservationId, legs: &[(AssetId, u64)]) -> bool {
-        self.reservations.get(&id).is_some_and(|reservation| {
-            matches!(reservation.hold, Hold::Certified { .. }) && covers_legs(&reservation.legs, legs)
-        })
+        self.is_certified(id) && covers_legs(&self.reservations[&id].legs, legs)
     }
 
     /// Returns whether `dealer` may quote for `legs`.
@@ -212,7 +216,7 @@ impl Reservations {
         let yield_ms = now_ms + AWARD_TIMEOUT_MS + rng.random_range(0..AWARD_TIMEOUT_MS);
         let (dealer, needs) = (award.pair.0, list_needs(&award.legs));
         let id = self.insert_reservation(award, Vec::new(), Hold::Waiting { since_ms: now_ms, yield_ms });
-        if accounts.update_allocator(dealer).request(Holder::Quote(id), &needs).is_err() {
+        if accounts.update_allocator(dealer).request_for_award(Holder::Quote(id), &needs).is_err() {
             self.handle_allocation(id, Vec::new());
         }
         id
@@ -430,7 +434,10 @@ impl Reservations {
             if matches!(hold, Hold::Waiting { .. })
                 && !is_confirmed
                 && sources.contains(&(*member, *pair))
-                && accounts.update_allocator(pair.0).request(Holder::Quote(id), &list_needs(legs)).is_err()
+                && accounts
+                    .update_allocator(pair.0)
+                    .request_for_award(Holder::Quote(id), &list_needs(legs))
+                    .is_err()
             {
                 insufficient_ids.push(id);
             }

@@ -3,13 +3,16 @@
 //! [`quote_state`] decides what follows each event, and [`funding`] which notes an award gets. The other modules carry
 //! that out. See `journal/dealer-funding.md`.
 
+mod absent_programs;
 mod awards;
 mod client_limits;
 mod controls;
+mod credit;
 mod digest_index;
 mod funding;
 mod job_queue;
 mod latest_block;
+mod lost_fundings;
 mod open_quotes;
 mod outcomes;
 mod presence;
@@ -22,7 +25,7 @@ mod signing;
 mod timeouts;
 mod win_reports;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
@@ -54,7 +57,7 @@ pub(crate) struct Dealers {
     verifying_request_count: usize,
     /// The requests that may be valid only under a market update that this gateway lacks, or once it can answer.
     deferred_requests: VecDeque<InboundQuoteRequest>,
-    /// The awards that arrived while the gateway was catching up or fenced, with their senders.
+    /// The awards that wait for the gateway's catch-up, its lease or an earlier attempt's outcome, with their senders.
     deferred_awards: VecDeque<(PublicKey, Award)>,
     quotes: OpenQuotes,
     /// The funded quotes of each reported trade digest, by which a refusal on the ledger finds its quote.
@@ -62,6 +65,7 @@ pub(crate) struct Dealers {
     reservations: Reservations,
     /// The holdings whose notes the dealers' own orders must yield.
     starved_assets: Vec<(AccountIndex, AssetId)>,
+    yield_timers: credit::YieldTimers,
     signing_rounds: SigningRounds,
     /// With their order digests.
     responses: RoundQueues<(Digest, Response)>,
@@ -70,13 +74,18 @@ pub(crate) struct Dealers {
     /// The forged requests that each decision node may still send in the name of each client.
     forgery_budgets: Budgets<(PublicKey, PublicKey)>,
     answer_timers: AnswerTimers,
+    absence_timers: absent_programs::AbsenceTimers,
     prices: prices::Prices,
     client_limits: ClientLimits,
     traded_requests: TradedRequests,
-    /// Until when programs may still be reconnecting. It is `None` until the gateway has caught up, and 0 if no account
-    /// had events by then.
+    /// Until when programs may still be reconnecting, and an earlier process's fundings can trade. It is `None` until the
+    /// gateway has caught up, and 0 if no account had events by then.
     recovery_end_ms: Option<u64>,
+    /// The dealers whose notes such fundings may spend.
+    suspect_dealers: BTreeSet<AccountIndex>,
     latest_block: LatestBlock,
+    /// A ledger time that had passed before this process started.
+    start_time_ms: u64,
     /// Whether no answer can leave, because another process may hold the gateway's lease. No request is shown then.
     pub is_fenced: bool,
     /// The latest time at which `is_fenced` was seen. Another process may have funded the quotes from before it.
@@ -89,18 +98,17 @@ pub(crate) struct Dealers {
 
 impl Dealers {
     /// `request_id_salt` must be random, and new for each process.
-    pub fn new(request_id_salt: [u8; 16]) -> Self {
-        let mut dealers = Self { quotes: OpenQuotes::new(request_id_salt), ..Self::default() };
-        // The log's entries already pace what is sent.
-        (dealers.responses.interval_ms, dealers.fundings.interval_ms) = (0, 0);
-        dealers
+    pub fn new(request_id_salt: [u8; 16], start_time_ms: u64) -> Self {
+        Self { quotes: OpenQuotes::new(request_id_salt), start_time_ms, ..Self::default() }
     }
 
     pub fn get_next_deadline_ms(&self, context: &Context) -> Option<u64> {
         let deadlines_ms = [
             self.answer_timers.get_next_deadline_ms(),
+            self.absence_timers.get_next_deadline_ms(),
             self.unverified_requests.get_next_deadline_ms(),
             self.reservations.get_next_deadline_ms(),
+            self.yield_timers.first().map(|(yield_ms, _)| *yield_ms),
             self.signing_rounds.get_due_time_ms(context.log.get_next_entry_ms()),
         ];
         deadlines_ms.into_iter().flatten().min()
@@ -124,6 +132,7 @@ impl Dealers {
     /// Signs what is due, and sends what is synced.
     pub fn finish_round(&mut self, context: &mut Context) {
         self.sign_timeouts(context);
+        self.time_out_absent_programs(context);
         self.send_heartbeats(context);
         self.spawn_signing_jobs(context);
         self.responses.send_due_rounds(context.now_ms, &mut context.effects.outbox, ToVenue::Responses);

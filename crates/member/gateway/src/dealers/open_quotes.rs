@@ -15,6 +15,7 @@ use vireo_protocol::{AssetId, OrderAuthorization, Party, VenueId};
 
 use super::{
     client_limits::Pair,
+    credit::CreditHold,
     digest_index::DigestIndex,
     quote_state::{QuoteAction, QuoteEvent, Stage},
     win_reports::WinReports,
@@ -56,6 +57,8 @@ pub(super) struct OpenQuote {
     pub answered: Option<Arc<AnswerRecord>>,
     pub funded: Option<Arc<FundingRecord>>,
     pub reservation: Option<ReservationId>,
+    /// In place of `reservation`, for a netted request.
+    pub credit: Option<Box<CreditHold>>,
     pub reports: Option<Box<WinReports>>,
 }
 
@@ -74,6 +77,7 @@ impl OpenQuote {
             answered: None,
             funded: None,
             reservation: None,
+            credit: None,
             reports: None,
         }
     }

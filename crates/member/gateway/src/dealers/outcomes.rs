@@ -8,7 +8,7 @@ use vireo_market::{
     timing::{EXPIRY_TOLERANCE_MS, MATCH_GRACE_MS},
 };
 use vireo_protocol::{OrderAuthorization, Refusal, TradeEffects, TradeReference};
-use vireo_prover::count_cover_bytes;
+use vireo_prover::{LineAmounts, count_cover_bytes};
 
 use super::{
     Dealers,
@@ -27,13 +27,35 @@ use crate::{
 
 const MAX_TRADED_REQUESTS: usize = 1 << 16;
 
-/// The latest requests that have traded on a quote that the log lacks. A venue may still ask for them.
+/// The latest [`MAX_TRADED_REQUESTS`] inserted keys.
+struct RecentKeys<K> {
+    keys: BTreeSet<K>,
+    /// Oldest first.
+    queue: VecDeque<K>,
+}
+
+impl<K> Default for RecentKeys<K> {
+    fn default() -> Self {
+        Self { keys: BTreeSet::new(), queue: VecDeque::new() }
+    }
+}
+
+impl<K: Copy + Ord> RecentKeys<K> {
+    fn insert(&mut self, key: K) {
+        if self.queue.len() == MAX_TRADED_REQUESTS {
+            self.queue.pop_front().map(|oldest| self.keys.remove(&oldest));
+        }
+        self.keys.insert(key);
+        self.queue.push_back(key);
+    }
+}
+
+/// The latest trades of the hosted dealers. A venue may still ask for quotes for their orders.
 #[derive(Default)]
 pub(super) struct TradedRequests {
-    /// By dealer and quantity digest.
-    keys: BTreeSet<(AccountIndex, Digest)>,
-    /// Oldest first.
-    queue: VecDeque<(AccountIndex, Digest)>,
+    /// Those on a quote that the log lacks, by dealer and quantity digest.
+    unknown_quotes: RecentKeys<(AccountIndex, Digest)>,
+    order_aliases: RecentKeys<OrderAlias>,
 }
 
 /// The quantity commitments are fresh for each attempt, and both a request and its trade hold them.
@@ -43,19 +65,14 @@ fn compute_quantity_digest(quantities: impl Iterator<Item = Commitment>) -> Dige
 
 impl TradedRequests {
     pub fn contains(&self, dealer: AccountIndex, order: &OrderAuthorization) -> bool {
-        !self.keys.is_empty()
-            && self
-                .keys
-                .contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
+        let keys = &self.unknown_quotes.keys;
+        !keys.is_empty()
+            && keys.contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
     }
 
     fn insert_trade(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
         let key = (dealer, compute_quantity_digest(effects.lines.iter().map(|line| line.quantity)));
-        self.keys.insert(key);
-        self.queue.push_back(key);
-        if self.queue.len() > MAX_TRADED_REQUESTS {
-            self.queue.pop_front().map(|oldest| self.keys.remove(&oldest));
-        }
+        self.unknown_quotes.insert(key);
     }
 }
 
@@ -78,14 +95,17 @@ impl Dealers {
             if let Some(dealer) = context.accounts.find_account(&dealer)
                 && let Some(open) = self.find_funded_quote(sender, &(order_digest, dealer))
                 && open.reports.get_or_insert_default().record_signer(sender)
-                && let (Some(id), pair) = (open.reservation, open.get_pair(dealer))
             {
+                open.credit.iter_mut().for_each(|hold| hold.liable_member = None);
+                let (reservation, pair, order_alias) =
+                    (open.reservation, open.get_pair(dealer), open.order_alias);
                 self.client_limits.record_match(pair);
-                self.reservations.record_certificate(
-                    &mut context.accounts,
-                    id,
-                    self.client_limits.is_trusted(pair),
-                );
+                if let Some(id) = reservation {
+                    // The ledger refuses a further attempt at a traded order, unless it has rejected that claim.
+                    let is_expected = self.client_limits.is_trusted(pair)
+                        && !self.traded_requests.order_aliases.keys.contains(&order_alias);
+                    self.reservations.record_certificate(&mut context.accounts, id, is_expected);
+                }
             }
         }
     }
@@ -122,10 +142,19 @@ impl Dealers {
         }
     }
 
-    /// Ends the quotes of `winner` for every attempt at the order that it has traded.
-    pub fn handle_trade(&mut self, context: &mut Context, effects: &TradeEffects, winner: AccountIndex) {
+    /// Ends the quotes of `winner` for every attempt at the order that it has traded. `lines` is empty if the memo is invalid.
+    pub fn handle_trade(
+        &mut self,
+        context: &mut Context,
+        effects: &TradeEffects,
+        lines: &[LineAmounts],
+        winner: AccountIndex,
+    ) {
         let mut is_quote_known = false;
-        let attempts = OrderAlias::from_trade(effects).map(|alias| self.quotes.list_attempts(winner, alias));
+        let attempts = OrderAlias::from_trade(effects).map(|alias| {
+            self.traded_requests.order_aliases.insert(alias);
+            self.quotes.list_attempts(winner, alias)
+        });
         for key in attempts.unwrap_or_default() {
             let open = &mut self.quotes[&key];
             // A client can sign several orders with one nullifier and attempt number.
@@ -133,8 +162,17 @@ impl Dealers {
             let is_traded = quantities.eq(effects.lines.iter().map(|line| line.quantity))
                 && open.get_order().attempt == effects.attempt;
             is_quote_known |= is_traded;
-            let action = open.apply_event(if is_traded { QuoteEvent::Trade } else { QuoteEvent::OtherTrade });
-            if let QuoteAction::Report(state) = action {
+            // A gateway that has lost its log can have signed two quotes for one attempt.
+            let has_other_prices = open.get_quote().is_some_and(|quote| {
+                open.funded.is_none()
+                    && quote.prices.iter().zip(lines).any(|(price, line)| *price != line.price)
+            });
+            let event =
+                if is_traded && !has_other_prices { QuoteEvent::Trade } else { QuoteEvent::OtherTrade };
+            let action = open.apply_event(event);
+            if action == QuoteAction::Report(QuoteState::Expired) {
+                self.report_state(context, key, QuoteState::Expired, Vec::new());
+            } else if let QuoteAction::Report(state) = action {
                 let lines = open.get_order().lines.iter();
                 let assets = lines.flat_map(|line| [line.assets.traded_asset, line.assets.cash_asset]);
                 let pair = open.get_pair(winner);
@@ -143,6 +181,7 @@ impl Dealers {
                     open.reports.as_ref().and_then(|reports| reports.open_cover_prices(effects));
                 self.report_state(context, key, state, cover_prices.unwrap_or_default());
             }
+            self.release_credit(context, key, Ending::Other);
             if action != QuoteAction::None {
                 self.release_notes(context, key, Ending::Other);
                 reject_callers(context, &mut self.quotes[&key]);
@@ -162,9 +201,14 @@ impl Dealers {
         refusal: Refusal,
         dealer: AccountIndex,
     ) {
+        if refusal == Refusal::DealerInputSpent {
+            self.suspect_notes(context, dealer);
+        }
         for digest in self.matched_digests.list_digests(reference.trade_digest) {
+            // Only a node's notice ties the refusal to this quote, so a netted one keeps its credit until it expires.
             let is_refused = |open: &&mut OpenQuote| {
-                (open.get_order().attempt, open.get_order().client) == (attempt, reference.client)
+                !open.get_order().is_netted
+                    && (open.get_order().attempt, open.get_order().client) == (attempt, reference.client)
             };
             let Some(open) = self.quotes.get_mut(&(digest, dealer)).filter(is_refused) else { continue };
             if open.apply_event(QuoteEvent::Refusal) != QuoteAction::ReleaseNotes {
@@ -186,6 +230,7 @@ impl Dealers {
                     reference.nullifier,
                     open.get_order().expiry_ms,
                 ),
+                Refusal::AccountFrozen => {}
                 _ => self.client_limits.distrust_client(pair),
             }
             self.release_notes(context, (digest, dealer), Ending::Other);
@@ -211,6 +256,7 @@ impl Dealers {
             self.restore_reservations(context);
             self.handle_market_change(context);
         }
+        self.review_lost_fundings(context);
     }
 
     fn advance_quote(&mut self, context: &mut Context, key: QuoteKey, ledger_time_ms: u64) {
@@ -233,9 +279,11 @@ impl Dealers {
                 }
             }
         }
-        if order_expiry_ms <= ledger_time_ms
-            && let Some(mut open) = self.quotes.remove(key)
-        {
+        if order_expiry_ms > ledger_time_ms {
+            return;
+        }
+        self.release_credit(context, key, Ending::Other);
+        if let Some(mut open) = self.quotes.remove(key) {
             reject_callers(context, &mut open);
             for (_, trade_digest) in open.reports.into_iter().flat_map(|reports| reports.trade_digests) {
                 self.matched_digests.remove(trade_digest, key.0);
@@ -251,22 +299,26 @@ impl Dealers {
         covers: Vec<u64>,
     ) {
         let open = &self.quotes[&key];
-        match open.request_id {
-            // An earlier process has reported most of what a catch-up finds.
-            _ if self.recovery_end_ms.is_none() => {}
-            RequestId::Shown(request_id) => {
-                let cover_prices = (open.request.terms.lines.iter().zip(covers))
-                    .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
-                    .collect();
-                let event =
-                    EventKind::Quote { request_id, order_alias: open.order_alias, state, cover_prices };
-                context.emit_event(key.1, event, None);
+        let request_id = match open.request_id {
+            // An earlier process has reported most of what a catch-up finds. A takeover repeats a match with its trade.
+            _ if self.recovery_end_ms.is_none() && !(context.is_takeover && state == QuoteState::Matched) => {
+                return;
             }
+            RequestId::Shown(request_id) => request_id,
+            // The price of a restored quote was only in an earlier process's memory.
             RequestId::AcceptedPrice(request_id) if state == QuoteState::Matched => {
-                self.prices.finish_price(context, request_id, state)
+                match open.times.received_ms {
+                    Some(_) => return self.prices.finish_price(context, request_id, state),
+                    None => request_id,
+                }
             }
-            RequestId::AcceptedPrice(_) | RequestId::Hidden => {}
-        }
+            RequestId::AcceptedPrice(_) | RequestId::Hidden => return,
+        };
+        let cover_prices = (open.request.terms.lines.iter().zip(covers))
+            .map(|(line, price)| CoverPrice { instrument: line.instrument.clone(), price })
+            .collect();
+        let event = EventKind::Quote { request_id, order_alias: open.order_alias, state, cover_prices };
+        context.emit_event(key.1, event, None);
     }
 }
 

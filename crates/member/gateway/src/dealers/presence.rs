@@ -6,12 +6,13 @@ use vireo_crypto::PublicKey;
 use vireo_market::{
     MemberRole,
     messages::Heartbeat,
-    timing::{HEARTBEAT_INTERVAL_MS, MAX_POLL_GAP_MS, PROGRAM_GRACE_MS},
+    timing::{HEARTBEAT_INTERVAL_MS, IDLE_HEARTBEAT_INTERVAL_MS, MAX_POLL_GAP_MS, PROGRAM_GRACE_MS},
 };
 
 use super::Dealers;
 use crate::{
     accounts::{Account, AccountIndex},
+    api::Scope,
     context::Context,
     event_buffer::MAX_POLL_WAIT_MS,
     front_end::Sessions,
@@ -23,6 +24,13 @@ pub(crate) struct Presence {
     front_end_keys: Vec<PublicKey>,
     /// When the gateway first caught up with the ledger. No program could poll before.
     ready_ms: Option<u64>,
+}
+
+/// Returns the keys that get the events of `dealer`, and may answer them.
+fn list_quoting_keys(context: &Context, dealer: AccountIndex) -> impl Iterator<Item = &PublicKey> + Clone {
+    let find_grant = move |key| context.accounts.users.find_grant(dealer, key);
+    (context.accounts[dealer].api_keys.iter())
+        .filter(move |key| find_grant(key).is_some_and(|grant| grant.scopes.allows(Scope::Quote)))
 }
 
 impl Presence {
@@ -41,7 +49,7 @@ impl Presence {
 
     fn is_connected(&self, context: &Context, dealer: AccountIndex) -> bool {
         let account = &context.accounts[dealer];
-        let native_keys = account.api_keys.iter().filter(|key| !self.front_end_keys.contains(key));
+        let native_keys = list_quoting_keys(context, dealer).filter(|key| !self.front_end_keys.contains(key));
         let poll_times_ms =
             native_keys.clone().filter_map(|key| context.events.get_last_poll_ms(context.now_ms, key));
         poll_times_ms.chain(self.ready_ms).any(|time_ms| context.now_ms < time_ms + PROGRAM_GRACE_MS)
@@ -57,7 +65,7 @@ impl Dealers {
         self.presence.as_ref().is_none_or(|presence| presence.is_connected(context, dealer))
     }
 
-    /// The times depend on no request, so they show nothing about other venues' auctions.
+    /// The times depend only on the recipient's requests, so they show nothing about other venues' auctions.
     ///
     /// A heartbeat excepts each dealer whose program has yet to reconnect. It may never do so, and a venue that repeated an
     /// auction for it would discard its rivals' quotes. Heartbeats continue without the lease, which may soon return.
@@ -82,17 +90,23 @@ impl Dealers {
             (dealers.iter().filter(|dealer| self.is_awaiting_program(context, **dealer)))
                 .map(|dealer| context.accounts[*dealer].keys.get_account()),
         );
-        if absent_dealers.len() < dealers.len() {
-            let Context { configuration, effects, .. } = context;
-            let venues = configuration
-                .venues
-                .iter()
-                .zip(0..)
-                .filter(|(_, venue)| configuration.is_venue_active(*venue));
-            effects.outbox.broadcast(
-                venues.flat_map(|(committee, _)| committee.decision_nodes),
-                &Heartbeat { absent_dealers },
-            );
+        let Context { now_ms, configuration, venues, effects, .. } = context;
+        let next_idle_ms = &mut self.answer_timers.next_idle_heartbeat_ms;
+        let is_idle_due = *now_ms >= *next_idle_ms || !absent_dealers.is_empty();
+        if !absent_dealers.is_empty() {
+            // Every venue hears at once of a dealer's return.
+            *next_idle_ms = 0;
+        } else if is_idle_due {
+            *next_idle_ms = (*now_ms + 1).next_multiple_of(IDLE_HEARTBEAT_INTERVAL_MS);
+        }
+        if absent_dealers.len() == dealers.len() {
+            return;
+        }
+        for is_idle in [false, true].into_iter().filter(|is_idle| !is_idle || is_idle_due) {
+            let committees =
+                venues.list_venues(*now_ms, is_idle).map(|venue| &configuration.venues[usize::from(venue)]);
+            let heartbeat = Heartbeat { absent_dealers: absent_dealers.clone(), is_idle };
+            effects.outbox.broadcast(committees.flat_map(|committee| committee.decision_nodes), &heartbeat);
         }
     }
 
@@ -114,6 +128,6 @@ impl Dealers {
             let max_gap_ms = if is_front_end { MAX_POLL_WAIT_MS } else { MAX_POLL_GAP_MS };
             context.events.is_reading(context.now_ms, key, max_gap_ms)
         };
-        context.accounts[dealer].api_keys.iter().copied().filter(is_reading).collect()
+        list_quoting_keys(context, dealer).copied().filter(is_reading).collect()
     }
 }

@@ -93,7 +93,7 @@ fn is_relay_trusted(context: &Context, dealer: AccountIndex, relay: &PublicKey) 
 }
 
 fn find_stop_reason(context: &Context, dealer: AccountIndex) -> Option<DeclineReason> {
-    (context.is_suspended(dealer).then_some(DeclineReason::Suspended))
+    (context.is_suspended_or_frozen(dealer).then_some(DeclineReason::Suspended))
         .or(context.accounts[dealer].controls.is_kill_switch_on.then_some(DeclineReason::KillSwitch))
 }
 
@@ -201,7 +201,8 @@ impl Prices {
             .get(&authorization.compute_tag_digest())?;
         let ReceivedRequest { request, state, local_expiry_ms, .. } = &self.requests[&request_id];
         let lines = authorization.lines.iter().map(|line| line.assets.side).zip(&terms.lines);
-        let has_equal_terms = request.settlement_date == terms.settlement_date
+        let has_equal_terms = !authorization.is_netted
+            && request.settlement_date == terms.settlement_date
             && lines.eq(request.lines.iter().map(|(side, line)| (*side, line)));
         (has_equal_terms && *state == Some(QuoteState::Sent) && now_ms < *local_expiry_ms)
             .then_some(request_id)
@@ -309,7 +310,7 @@ impl Dealers {
         let client = context
             .market
             .get_member_by_account(&sender)
-            .filter(|client| !client.is_suspended && sender != recipient);
+            .filter(|client| !client.is_suspended && !context.is_frozen(&sender) && sender != recipient);
         let is_live = context.complete.is_some_and(|complete| complete.ledger_time_ms < request.deadline_ms);
         let has_budget = self.forgery_budgets.has_token(now_ms, &(relay, sender), FORGERY_BUDGET);
         let Some(client) =
@@ -380,6 +381,7 @@ impl Dealers {
             reference: request.reference.clone(),
             lines: lines.collect(),
             settlement_date: request.settlement_date,
+            is_netted: false,
             is_price_request: true,
             deadline_unix_ms: Some(context.get_receipt_time_ms() + answer_time_ms - EVENT_DELAY_MS),
         };

@@ -32,8 +32,10 @@ pub(super) enum Stage {
     /// The ledger has refused the trade. Its decision stays certified, so the quote is not lost.
     Refused,
     Matched,
+    /// The quote has traded on a funding that this log lacks.
+    MatchedWithoutRecord,
     Expired,
-    /// The order has traded with this dealer on another quote, and that trade's events stand in for this quote's.
+    /// The order has traded with this dealer on another quote, so the ledger can no longer honour this one.
     Superseded,
 }
 
@@ -55,9 +57,9 @@ pub(super) enum QuoteEvent {
     /// The gateway has read the ledger up to the quote's `award_deadline_ms`.
     AwardDeadline,
     Refusal,
-    /// The ledger has accepted a trade of the dealer for this attempt.
+    /// The ledger has accepted a trade of the dealer for this attempt, at the quote's prices.
     Trade,
-    /// The same for another attempt at the order.
+    /// The same for another attempt at the order, or at other prices.
     OtherTrade,
     /// The gateway has read the ledger up to the quote's `expiry_ms`.
     Expiry,
@@ -91,7 +93,7 @@ impl Stage {
                 (if is_quote { Quoted } else { Unquoted }, Action::SendResponse)
             }
             (Shown | Responding, Event::Request) => (self, Action::None),
-            (Refused | Superseded, Event::Request) => (self, Action::SendVenueDecline),
+            (Refused | MatchedWithoutRecord | Superseded, Event::Request) => (self, Action::SendVenueDecline),
             (_, Event::Request) => (self, Action::SendResponse),
             (Quoted, Event::Award) => (Reserving, Action::ReserveNotes),
             (Funded, Event::Award) => (self, Action::RenewFunding),
@@ -105,10 +107,12 @@ impl Stage {
             (Shortfall, Event::AwardDeadline) => (Lost, Action::Report(QuoteState::Shortfall)),
             (Funded, Event::Refusal) => (Refused, Action::ReleaseNotes),
             (Funded | Refused, Event::Trade) => (Matched, Action::Report(QuoteState::Matched)),
-            (Shown | Responding | Lost, Event::Trade)
-            | (Quoted | Reserving | Funding | Shortfall, Event::Trade)
-            | (Quoted | Reserving | Funding | Funded, Event::OtherTrade) => {
-                (Superseded, Action::ReleaseNotes)
+            (Quoted | Reserving | Funding | Shortfall | Lost, Event::Trade) => {
+                (MatchedWithoutRecord, Action::Report(QuoteState::Matched))
+            }
+            (Shown | Responding, Event::Trade) => (Superseded, Action::ReleaseNotes),
+            (Quoted | Reserving | Funding | Funded, Event::OtherTrade) => {
+                (Superseded, Action::Report(QuoteState::Expired))
             }
             (Quoted | Reserving | Funding | Funded | Shortfall | Lost | Refused, Event::Expiry) => {
                 (Expired, Action::Report(QuoteState::Expired))
@@ -123,7 +127,7 @@ impl Stage {
     pub fn get_reply(self, first_state: QuoteState) -> Option<QuoteState> {
         match self {
             Self::Shown | Self::Responding | Self::Superseded => None,
-            Self::Matched => Some(QuoteState::Matched),
+            Self::Matched | Self::MatchedWithoutRecord => Some(QuoteState::Matched),
             Self::Expired => Some(QuoteState::Expired),
             _ => Some(first_state),
         }
@@ -131,7 +135,7 @@ impl Stage {
 
     /// Returns whether a ledger event has ended the quote.
     pub fn is_closed(self) -> bool {
-        matches!(self, Self::Refused | Self::Matched | Self::Superseded)
+        matches!(self, Self::Refused | Self::Matched | Self::MatchedWithoutRecord | Self::Superseded)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vireo_market::{QuoteFunding, Response, UnsignedResponse};
+use vireo_market::{QuoteFunding, Response, UnsignedResponse, timing::EXPIRY_TOLERANCE_MS};
 
 use super::{
     Dealers,
@@ -27,6 +27,7 @@ impl Dealers {
     pub(super) fn spawn_signing_jobs(&mut self, context: &mut Context) {
         let due_ms = self.signing_rounds.get_due_time_ms(context.log.get_next_entry_ms());
         if due_ms.is_some_and(|due_ms| due_ms <= context.now_ms) {
+            context.log.reserve_entry(context.now_ms, context.cpu_pressure);
             context.spawn_jobs(&mut self.signing_rounds.start_round(), MAX_MESSAGES_PER_JOB, |tasks, _| {
                 Completed::Dealer(DealerCompletion::Signed(sign_messages(tasks)))
             });
@@ -146,6 +147,10 @@ impl Dealers {
         };
         let Some(dealer) = context.accounts.find_account(dealer) else { return };
         match (record, self.quotes.get_mut(&(order_digest, dealer))) {
+            // The previous replica has reported its outcome.
+            (QuoteRecord::Answered(answered), _)
+                if answered.request.authorization.body.expiry_ms.saturating_add(EXPIRY_TOLERANCE_MS)
+                    < self.start_time_ms => {}
             (QuoteRecord::Answered(answered), _) => self.insert_answered(context, dealer, answered),
             (QuoteRecord::Funded(funded), Some(open)) => {
                 open.funded = Some(funded);
@@ -175,15 +180,20 @@ impl Dealers {
         let order_alias = OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order);
         let mut open = OpenQuote::new(record.request.clone(), order_alias, times);
         (open.request_id, open.answered) = (record.request_id, Some(record));
+        self.absence_timers.restored_dealers.insert(dealer);
         open.apply_event(QuoteEvent::Answer);
         open.apply_event(create_sync_event(&open));
         self.quotes.insert(key, open);
         self.quotes.schedule_outcome(key);
     }
 
-    /// Holds the notes of each restored funding again. The wallets must have caught up.
+    /// Holds the notes or the credit of each restored funding again. The wallets must have caught up.
     pub(super) fn restore_reservations(&mut self, context: &mut Context) {
         for key in self.quotes.list_keys(|_, open| open.get_stage() == Stage::Funded) {
+            if self.quotes[&key].get_order().is_netted {
+                self.restore_credit(context, key);
+                continue;
+            }
             let funded = self.quotes[&key].funded.clone().expect("a funded quote has a record");
             // No member is known, and a restored hold counts against none.
             let (award, related_ids) = self.create_award_terms(key, funded.dealer);
@@ -199,6 +209,7 @@ impl Dealers {
     }
 
     pub(super) fn release_notes(&mut self, context: &mut Context, key: QuoteKey, ending: Ending) {
+        self.end_credit_hold(context, key, ending);
         if let Some(id) = self.quotes[&key].reservation.take() {
             self.reservations.release_notes(&mut context.accounts, id, key.0, ending);
         }

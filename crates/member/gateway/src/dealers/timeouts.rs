@@ -26,6 +26,7 @@ pub(super) struct AnswerTimers {
     /// Each dealer's requests that have no timer yet, as (event index, order digest), oldest first.
     undelivered_requests: BTreeMap<AccountIndex, VecDeque<(u64, Digest)>>,
     pub next_heartbeat_ms: u64,
+    pub next_idle_heartbeat_ms: u64,
 }
 
 impl AnswerTimers {

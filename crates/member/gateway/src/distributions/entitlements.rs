@@ -117,11 +117,13 @@ pub(crate) struct Entitlements {
     pub(super) coupons: Vec<Entitlement>,
 }
 
-/// Returns the claim that `event` makes final, and whether it settled.
+/// Returns the claim or netting set that `event` makes final, and whether it settled.
 fn find_claim_outcome(event: &Event) -> Option<(Nullifier, bool)> {
     match event {
         Event::ClaimSettled { reference, .. } => Some((reference.nullifier, true)),
         Event::ClaimRejected { reference, .. } => Some((reference.nullifier, false)),
+        Event::SetSettled(set) => Some((set.compute_id(), true)),
+        Event::SetReleased { released, .. } => Some((released.set.compute_id(), false)),
         _ => None,
     }
 }
@@ -172,8 +174,9 @@ impl Entitlements {
         }
     }
 
-    pub(super) fn get_first_snapshot_time_ms(&self) -> Option<u64> {
-        self.snapshots.keys().next().copied()
+    /// Returns the earliest record time that is unresolved, with the wallet at that time.
+    pub(super) fn get_first_snapshot(&self) -> Option<(u64, &Wallet)> {
+        self.snapshots.first_key_value().map(|(time_ms, wallet)| (*time_ms, &**wallet))
     }
 
     /// Replaces the first snapshot by the account's holdings for `coupons`, which were recorded at its time.

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{PublicKey, Signature};
 use vireo_issuer::api::{IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
-use vireo_market::{Announcements, CouponRecord, Distribution, Request, list_market_commitments};
-use vireo_protocol::{DateBound, Receipt};
+use vireo_market::{Announcements, Asset, CouponRecord, Distribution, Request, list_market_commitments};
+use vireo_protocol::{AssetId, DateBound, Receipt, Side};
 
 pub(crate) use self::entitlements::Entitlements;
 use self::{
@@ -29,9 +29,9 @@ const MAX_ANNOUNCEMENTS_PER_ISSUER: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Distributions {
-    /// By record time.
-    recorded_coupons: BTreeMap<u64, Vec<RecordedCoupon>>,
-    /// The market's sequence and the configuration's change count for which `recorded_coupons` is complete.
+    /// Those of each asset that an account has held at a record time.
+    recorded_coupons: BTreeMap<AssetId, Vec<RecordedCoupon>>,
+    /// The market's sequence and the configuration's change count to which `recorded_coupons` belongs.
     recorded_version: Option<(u64, u32)>,
     /// By issuer.
     announcements: BTreeMap<PublicKey, Announcements>,
@@ -50,29 +50,25 @@ fn is_update_missing(Context { configuration, market, .. }: &Context, record_tim
     missing_update.is_some_and(|(_, time_ms)| time_ms <= record_time_ms)
 }
 
-fn index_recorded_coupons(
+fn list_recorded_coupons(
     Context { configuration, market, .. }: &Context,
-) -> BTreeMap<u64, Vec<RecordedCoupon>> {
-    let mut coupons = BTreeMap::<_, Vec<_>>::new();
-    for instrument in &market.instruments {
-        for CouponRecord { coupon, record_time_ms } in
-            market.list_recorded_coupons(configuration, &instrument.id)
-        {
-            let [asset, cash_asset] = [instrument.get_traded_asset(), instrument.get_cash_asset()]
-                .map(|asset| market.get_asset_id(&asset).expect("the instrument is listed"));
-            let distribution =
-                Distribution { instrument: instrument.id.clone(), coupon_date: Some(coupon.date) };
-            let legacy_times_ms = market.list_legacy_record_times_ms(configuration, &distribution);
-            // The issuer pays one of these claims, and its payment ends all of them.
-            for record_time_ms in legacy_times_ms.into_iter().chain([record_time_ms]) {
-                coupons.entry(record_time_ms).or_default().push(RecordedCoupon {
-                    distribution: distribution.clone(),
-                    record_time_ms,
-                    asset,
-                    issuer: configuration.issuers[cash_asset.get_issuer_index()],
-                });
+    asset: AssetId,
+) -> Vec<RecordedCoupon> {
+    let Some(Asset::Bond(id)) = market.get_asset(&asset) else { return Vec::new() };
+    let cash_asset = market.get_line_assets(id, Side::Buy).expect("the instrument is listed").cash_asset;
+    let mut coupons = Vec::new();
+    for CouponRecord { coupon, record_time_ms } in market.list_recorded_coupons(configuration, id) {
+        let distribution = Distribution { instrument: id.clone(), coupon_date: Some(coupon.date) };
+        let legacy_times_ms = market.list_legacy_record_times_ms(configuration, &distribution);
+        // The issuer pays one of these claims, and its payment ends all of them.
+        coupons.extend(legacy_times_ms.into_iter().chain([record_time_ms]).map(|record_time_ms| {
+            RecordedCoupon {
+                distribution: distribution.clone(),
+                record_time_ms,
+                asset,
+                issuer: configuration.issuers[cash_asset.get_issuer_index()],
             }
-        }
+        }));
     }
     coupons
 }
@@ -86,7 +82,8 @@ fn is_payable(context: &Context, announcements: &Announcements, coupon: &Distrib
 
 /// No call needs a request id, since a reply states what it answers.
 fn send_call(context: &mut Context, issuer: PublicKey, call: IssuerCall) {
-    context.effects.outbox.send(issuer, &IssuerRequest { request_id: 0, call });
+    let issuer_key = context.configuration.get_accounts().get_issuer_key(issuer);
+    context.effects.outbox.send(issuer_key, &IssuerRequest { request_id: 0, call });
 }
 
 impl Context {
@@ -96,13 +93,18 @@ impl Context {
         self.market.find_date_bound(&self.configuration).filter(|bound| !bound.is_exceeded(header))
     }
 
-    /// Returns whether `request` could trade a bond after a record time, as far as this gateway knows.
+    /// Returns whether `request` could trade a bond after a record time, or be booked after its value date, as far as this gateway knows.
     pub fn may_cross_record_time(&self, request: &Request) -> bool {
-        let (Self { market, configuration, .. }, date) = (self, request.terms.settlement_date);
+        let (Self { market, configuration, .. }, is_netted) = (self, request.authorization.body.is_netted);
+        let date = if is_netted {
+            market.settlement_date.min(request.terms.settlement_date)
+        } else {
+            request.terms.settlement_date
+        };
         let instruments = request.terms.lines.iter().map(|line| &line.instrument);
         !(request.authorization.body.date_bound)
             .is_some_and(|bound| market.is_date_bound_safe(configuration, bound, date))
-            && market.requires_date_bound(instruments)
+            && (is_netted || market.requires_date_bound(instruments))
     }
 }
 
@@ -175,15 +177,24 @@ impl Distributions {
         if hosted.entitlements.history.is_some() && !context.market.is_behind(&context.configuration) {
             (hosted.entitlements.history, self.history_byte_count) = (None, 0);
         }
-        while let Some(time_ms) = context.accounts[account].entitlements.get_first_snapshot_time_ms()
+        while let Some((time_ms, wallet)) = context.accounts[account].entitlements.get_first_snapshot()
             && !is_update_missing(context, time_ms)
         {
             let version = (context.market.get_sequence(), context.configuration.get_change_count());
             if self.recorded_version.replace(version) != Some(version) {
-                self.recorded_coupons = index_recorded_coupons(context);
+                self.recorded_coupons.clear();
             }
-            let coupons = self.recorded_coupons.get(&time_ms).map_or(&[][..], Vec::as_slice);
-            context.accounts[account].entitlements.resolve_snapshot(coupons);
+            let mut coupons = Vec::new();
+            for asset in
+                BTreeSet::from_iter(wallet.sum_notes().into_keys().chain(wallet.sum_escrows().into_keys()))
+            {
+                let recorded = self
+                    .recorded_coupons
+                    .entry(asset)
+                    .or_insert_with(|| list_recorded_coupons(context, asset));
+                coupons.extend(recorded.iter().filter(|coupon| coupon.record_time_ms == time_ms).cloned());
+            }
+            context.accounts[account].entitlements.resolve_snapshot(&coupons);
         }
     }
 
@@ -222,9 +233,10 @@ impl Distributions {
         &mut self,
         context: &mut Context,
         payments: &mut Payments,
-        issuer: PublicKey,
+        sender: PublicKey,
         page: Vec<(Distribution, u64)>,
     ) {
+        let Some(issuer) = context.configuration.get_accounts().find_current_issuer(&sender) else { return };
         let Some(issuer_index) = context.configuration.issuers.iter().position(|key| *key == issuer) else {
             return;
         };

@@ -36,6 +36,13 @@ impl Redemptions {
                 .flat_map(|payout| &payout.outputs)
                 .map(|output| output.asset)
                 .for_each(observe_asset),
+            Event::SetSettled(set) => set.list_escrows().map(|output| output.asset).for_each(observe_asset),
+            Event::SetReleased { released, .. } => {
+                released.set.list_escrows().map(|output| output.asset).for_each(observe_asset)
+            }
+            Event::NettingApplied(effects) => {
+                effects.list_notes().map(|note| note.body.asset).for_each(observe_asset)
+            }
             _ => {}
         }
     }
@@ -90,6 +97,7 @@ impl Redemptions {
             if running_count < MAX_CONCURRENT_REDEMPTIONS
                 && asset.get_issuer_index() == issuer_index
                 && !is_running(payments, operation)
+                && !context.is_frozen(&context.accounts[account].keys.get_account())
                 && let Some(distribution) = self
                     .matured_bonds
                     .get(&asset)

@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
+use futures_util::future::OptionFuture;
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
@@ -13,6 +14,8 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
+use vireo_runtime::NodeConfig;
+use vireo_transport::{accept_socket, bind_listener, bind_shared_listener};
 
 use super::{Connection, Protocol, Socket, slots::SlotTable};
 
@@ -22,6 +25,7 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Listener {
     socket: TcpListener,
+    shared_socket: Option<TcpListener>,
     tls: Option<TlsAcceptor>,
     protocol: Protocol,
     slots: SlotTable,
@@ -37,15 +41,26 @@ impl Listener {
     ) -> anyhow::Result<Self> {
         let tls = tls_files.map(|(certificate_file, key_file)| load_acceptor(certificate_file, key_file));
         let tls = tls.transpose()?;
-        let socket =
-            vireo_transport::bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        let socket = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self {
             socket,
+            shared_socket: None,
             tls,
             protocol,
             slots: SlotTable::new(protocol.get_max_connections_per_member()),
             handshakes: JoinSet::new(),
         })
+    }
+
+    /// Also listens on the protocol's shared address in `config`, if it has one.
+    pub fn with_shared_address(self, config: &NodeConfig) -> anyhow::Result<Self> {
+        let address = match self.protocol {
+            Protocol::Rest => config.shared_rest_address,
+            Protocol::Fix => config.shared_fix_address,
+        };
+        let bind_socket =
+            |address| bind_shared_listener(address).with_context(|| format!("cannot listen on {address}"));
+        Ok(Self { shared_socket: address.map(bind_socket).transpose()?, ..self })
     }
 
     /// Exports the number of open connections, for as long as the result lives.
@@ -69,13 +84,20 @@ impl Listener {
                     Ok(accepted) => return accepted,
                     Err(error) => tracing::debug!(%error, "a handshake failed"),
                 },
-                result = vireo_transport::accept_socket(&self.socket) => match result {
-                    Ok((stream, address)) => self.start_handshake(stream, address),
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept a connection");
-                        tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                    }
-                },
+                result = accept_socket(&self.socket) => self.handle_accepted(result).await,
+                Some(result) = OptionFuture::from(self.shared_socket.as_ref().map(accept_socket)) => {
+                    self.handle_accepted(result).await;
+                }
+            }
+        }
+    }
+
+    async fn handle_accepted(&mut self, result: io::Result<(TcpStream, SocketAddr)>) {
+        match result {
+            Ok((stream, address)) => self.start_handshake(stream, address),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
         }
     }

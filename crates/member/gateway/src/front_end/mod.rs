@@ -18,7 +18,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use clock::LedgerClock;
 pub use connection::{Connection, InputMonitor, Socket};
-pub use credentials::{Credentials, Identity};
+pub use credentials::{Credentials, Identity, Principal};
 pub use listener::Listener;
 pub use readiness::{RECONNECTION_PERIOD, Readiness};
 pub use sessions::{SessionGuard, Sessions};
@@ -27,8 +27,12 @@ use tokio::sync::watch;
 pub use trades::TradeReceipts;
 use vireo_market::Market;
 use vireo_protocol::Configuration;
+use vireo_replication::Session;
 
 use crate::api::GatewayClient;
+
+/// The name of the FIX front end's log, and of its subdirectory in the data directory.
+pub const FIX_LOG: &str = "fix";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -55,7 +59,7 @@ impl Protocol {
     }
 }
 
-/// The market, and the credentials of the hosted members that it lists. A later one only adds members.
+/// The market, and the credentials of the hosted members that it lists. A later one only adds members, or changes users.
 #[derive(Clone)]
 pub struct Directory {
     pub market: Arc<Market>,
@@ -66,13 +70,15 @@ pub struct FrontEnd {
     pub protocol: Protocol,
     pub listener: Listener,
     /// May act for every hosted member and for the operator, so the front end must confine each caller to the
-    /// [`Identity`] of its token. It has an event stream of its own.
+    /// [`Principal`] of its token, and to its scopes. It has an event stream of its own.
     pub client: GatewayClient,
     /// It changes before the core emits any event that depends on the change.
     pub directory: watch::Receiver<Directory>,
     pub readiness: Readiness,
     pub ledger_clock: LedgerClock,
     pub configuration: Arc<Configuration>,
-    /// The gateway's locked data directory, in which a front end may keep a subdirectory.
+    /// For reading only, after [`Session::wait_until_readable`].
     pub data_directory: PathBuf,
+    /// The front end is dropped when it ends. The FIX front end writes [`FIX_LOG`] through it.
+    pub session: Session,
 }

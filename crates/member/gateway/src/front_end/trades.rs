@@ -23,15 +23,17 @@ pub struct TradeReceipts {
 impl TradeReceipts {
     /// Returns `None` unless `receipt` starts a trade.
     pub fn new(sequence: u64, receipt: &Arc<Receipt>) -> Option<Self> {
-        matches!(receipt.get_event(), Event::TradeSettled(_) | Event::ClaimAccepted { .. }).then(|| Self {
-            sequence,
-            first: receipt.clone(),
-            latest: receipt.clone(),
-        })
+        matches!(
+            receipt.get_event(),
+            Event::TradeSettled(_) | Event::TradeBooked(_) | Event::ClaimAccepted { .. }
+        )
+        .then(|| Self { sequence, first: receipt.clone(), latest: receipt.clone() })
     }
 
     pub fn get_effects(&self) -> &TradeEffects {
-        let (Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. }) = self.first.get_event()
+        let (Event::TradeSettled(effects)
+        | Event::TradeBooked(effects)
+        | Event::ClaimAccepted { effects, .. }) = self.first.get_event()
         else {
             unreachable!("the first receipt starts a trade")
         };

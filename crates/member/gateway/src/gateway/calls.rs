@@ -1,64 +1,29 @@
-//! Authorizes API calls and passes them to their components.
+//! Passes API calls to their components.
 
 use vireo_crypto::PublicKey;
 use vireo_protocol::{ChangeAction, check_count};
 
-use super::GatewayCore;
+use super::{GatewayCore, authorization::Authority};
 use crate::{
-    accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
+    accounts::AccountIndex,
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, NewOrder, Reply, Setting},
+    audit_log::list_audit_entries,
     closed_orders::list_order_ids,
     context::{CallResult, Caller, Context, create_argument_error},
+    credit::{get_credit, list_exposures, set_credit_limits, set_holds, update_credit_limits, update_holds},
     dealers::{QuoteCall, get_controls, set_limits},
     front_end::LedgerClock,
     held_orders::SubmissionKind,
+    netting::{get_funding, get_obligation, list_obligations},
     reads::{get_balances, get_stream_head},
+    users::{change_user, list_users},
     venue_lists::{get_venues, set_venues},
+    wallet_snapshots::get_snapshot_chunk,
 };
 
-/// Returns the account that `call` acts for, which is the bond account unless it names a member.
-fn authorize_call(accounts: &Accounts, key: &PublicKey, call: &Call) -> Result<AccountIndex, ApiError> {
-    match call {
-        Call::SubmitOrder { member, .. }
-        | Call::SubmitCancelledOrder { member, .. }
-        | Call::ResumeOrder { member, .. }
-        | Call::CheckOrder { member, .. }
-        | Call::HoldOrder { member, .. }
-        | Call::RequestPrices { member, .. }
-        | Call::GetPrices { member, .. }
-        | Call::AcceptPrice { member, .. }
-        | Call::CancelOrder { member, .. }
-        | Call::GetOrder { member, .. }
-        | Call::Quote { member, .. }
-        | Call::Decline { member, .. }
-        | Call::GetBalances { member, .. }
-        | Call::GetStreamHead { member, .. }
-        | Call::ListFailures { member, .. }
-        | Call::ListOpenOrders { member, .. }
-        | Call::ListOrderIds { member, .. }
-        | Call::ListRequestInstruments { member, .. }
-        | Call::GetVenues { member }
-        | Call::SetVenues { member, .. }
-        | Call::GetControls { member }
-        | Call::SetDealerLimits { member, .. }
-        | Call::SetKillSwitch { member, .. }
-        | Call::SubmitPayment { member, .. }
-        | Call::ListTradeUpdates { member, .. }
-        | Call::ListReceipts { member, .. } => accounts.authorize_member(key, member),
-        Call::ChallengeForMember { member, .. } => {
-            accounts.authorize_operator(key).and_then(|()| accounts.authorize_member(key, member))
-        }
-        Call::Challenge { .. } | Call::WithdrawBond { .. } => {
-            accounts.authorize_operator(key).map(|()| BOND_ACCOUNT)
-        }
-        Call::GetBond { .. }
-        | Call::GetVenue { .. }
-        | Call::GetBlockTime { .. }
-        | Call::PollEvents(_)
-        | Call::CheckMarket { .. }
-        | Call::GetPricePublication { .. }
-        | Call::ListMarketUpdates { .. } => accounts.authorize_reader(key).map(|()| BOND_ACCOUNT),
-    }
+pub(super) fn create_unread_copies_error() -> ApiError {
+    let message = "the gateway has yet to read the controls and the users from the settlement nodes";
+    ApiError::new(ErrorCode::Unavailable, message)
 }
 
 fn check_market(context: &Context, min_height: u64) -> CallResult {
@@ -85,12 +50,6 @@ impl GatewayCore {
                 Ok(()) => self.handle_call(caller, call),
                 Err(error) => self.context.send_reply(caller, Err(create_argument_error(error))),
             }
-        }
-    }
-
-    pub(super) fn handle_call(&mut self, caller: Caller, call: Call) {
-        if let Some(result) = self.execute_call(caller, call).transpose() {
-            self.context.send_reply(caller, result);
         }
     }
 
@@ -128,9 +87,9 @@ impl GatewayCore {
         result
     }
 
-    fn execute_call(&mut self, caller: Caller, call: Call) -> CallResult {
+    pub(super) fn execute_call(&mut self, caller: Caller, authority: Authority, call: Call) -> CallResult {
         let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
-        let account = authorize_call(&context.accounts, &caller.key, &call)?;
+        let account = authority.account;
         let setting = call.get_setting().map(|(_, setting)| setting);
         match call {
             _ if setting
@@ -138,13 +97,30 @@ impl GatewayCore {
             {
                 match setting {
                     Some(Setting::Venues) => Ok(Some(get_venues(context, account))),
+                    Some(Setting::CreditLimits | Setting::Holds) => get_credit(context, caller, account),
                     _ => get_controls(context, caller, account),
                 }
             }
-            Call::GetControls { .. } if !context.replicas.is_restored() => Err(ApiError::new(
-                ErrorCode::Unavailable,
-                "the gateway has yet to read the controls from the settlement nodes",
-            )),
+            Call::GetControls { .. } | Call::ListUsers { .. } | Call::ChangeUser { .. }
+                if !context.copies.is_restored() && !context.is_takeover =>
+            {
+                Err(create_unread_copies_error())
+            }
+            Call::GetCredit { .. }
+            | Call::SetCreditLimits { .. }
+            | Call::SetHolds { .. }
+            | Call::UpdateCreditLimits { .. }
+            | Call::UpdateHolds { .. }
+                if !context.copies.is_restored() =>
+            {
+                Err(create_unread_copies_error())
+            }
+            Call::CheckScopes { .. } => Ok(Some(Reply::ScopesChecked)),
+            Call::ListUsers { .. } => list_users(context, caller, account),
+            Call::ChangeUser { user_id, change, .. } => {
+                let author = authority.get_actor(&context.accounts, caller).user_id;
+                change_user(context, caller, (account, author), user_id, change)
+            }
             // The controls do not depend on the ledger, so they also work while it is unreachable.
             Call::GetControls { .. } => get_controls(context, caller, account),
             Call::SetDealerLimits { limits, .. } => {
@@ -165,6 +141,15 @@ impl GatewayCore {
                     context.accounts[account].held_orders.mark_kill_switch_end();
                 }
                 self.dealers.set_kill_switch(&mut self.context, caller, account, is_on)
+            }
+            Call::GetCredit { .. } => get_credit(context, caller, account),
+            Call::SetCreditLimits { limits, .. } => set_credit_limits(context, caller, account, limits)
+                .inspect(|_| context.accounts[account].record_call(caller, Setting::CreditLimits)),
+            Call::SetHolds { holds, .. } => set_holds(context, caller, account, holds)
+                .inspect(|_| context.accounts[account].record_call(caller, Setting::Holds)),
+            Call::UpdateCreditLimits { limits, .. } => update_credit_limits(context, caller, account, limits),
+            Call::UpdateHolds { holds, is_held, .. } => {
+                update_holds(context, caller, account, holds, is_held)
             }
             Call::HoldOrder { order, .. } => {
                 if account >= context.complete_account_count {
@@ -223,13 +208,33 @@ impl GatewayCore {
             Call::Decline { request_id, .. } => {
                 dealers.handle_call(context, caller, account, request_id, None)
             }
+            Call::ListExposures { after_counterparty, .. } => {
+                Ok(Some(list_exposures(context, account, after_counterparty)))
+            }
+            Call::ListObligations { cursor, .. } => {
+                Ok(Some(Reply::Obligations(list_obligations(context, account, cursor))))
+            }
+            Call::GetObligation { nullifier, .. } => {
+                Ok(Some(Reply::Obligation(get_obligation(context, account, &nullifier)?)))
+            }
+            Call::GetFunding { date, .. } => Ok(Some(Reply::Funding(get_funding(context, account, date)))),
+            Call::UpdateCancellation { nullifier, action, .. } => {
+                self.netting.update_cancellation(context, caller, account, (nullifier, action))
+            }
             Call::GetBalances { .. } => Ok(Some(Reply::Balances(get_balances(context, account)))),
             Call::GetStreamHead { .. } => {
                 Ok(Some(Reply::StreamHead(get_stream_head(context, caller, account))))
             }
             Call::ListFailures { after_tag, .. } => {
                 let client = context.accounts[account].keys.get_account();
-                Ok(Some(Reply::Failures(context.failures.list_failures(&client, after_tag))))
+                Ok(Some(Reply::Failures(context.failures.list_failures(
+                    &context.history,
+                    &client,
+                    after_tag,
+                ))))
+            }
+            Call::GetSnapshotChunk { max_height, index, .. } => {
+                get_snapshot_chunk(context, account, max_height, index)
             }
             Call::GetBlockTime { height } => reads.read_block_time(context, caller, height),
             Call::ListOpenOrders { after_nullifier, .. } => {
@@ -237,8 +242,13 @@ impl GatewayCore {
             }
             Call::ListOrderIds { nullifiers, .. } => list_order_ids(context, account, &nullifiers),
             Call::SubmitPayment { payment, .. } => {
-                payments.submit_payment(context, reads, caller, account, payment)
+                let author = authority.get_actor(&context.accounts, caller).user_id;
+                payments.submit_payment(context, reads, caller, (account, author), payment)
             }
+            Call::ListAuditEntries { first_index, max_count, .. } => {
+                list_audit_entries(context, caller, account, first_index, max_count)
+            }
+            Call::ForUser(_) => Err(create_argument_error("ForUser is nested")),
             Call::ListReceipts { first_sequence, max_count, .. } => {
                 reads.list_receipts(context, caller, account, first_sequence, max_count)
             }
@@ -262,6 +272,9 @@ impl GatewayCore {
             Call::ListMarketUpdates { first_index } => {
                 Ok(Some(Reply::MarketUpdates(context.market.list_updates(first_index).to_vec())))
             }
+            Call::ListFrozenAccounts => Ok(Some(Reply::FrozenAccounts(
+                context.configuration.get_accounts().list_frozen_accounts().clone(),
+            ))),
             Call::CheckMarket { min_height } => check_market(context, min_height),
             Call::PollEvents(poll) => {
                 context.events.add_poll(context.now_ms, caller, poll);

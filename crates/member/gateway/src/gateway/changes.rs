@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use vireo_ledger_client::LedgerUpdate;
-use vireo_market::{InstrumentId, Market};
+use vireo_market::{InstrumentId, Market, list_market_commitments};
 use vireo_market_sync::MarketCore;
-use vireo_protocol::{Configuration, Event, PaymentKind};
+use vireo_protocol::{Configuration, Event, PaymentKind, Stream};
 use vireo_runtime::Effects;
 
 use super::GatewayCore;
@@ -15,7 +15,7 @@ impl MarketCore for GatewayCore {
     const NEEDS_CURRENT_PRICES: bool = true;
 
     fn set_prices_outdated(&mut self, may_be_outdated: bool) {
-        self.orders.may_have_outdated_prices = may_be_outdated;
+        self.orders.set_prices_outdated(&self.context, may_be_outdated);
     }
 
     fn get_configuration(&self) -> &Arc<Configuration> {
@@ -31,6 +31,7 @@ impl MarketCore for GatewayCore {
             orders.spawn_signing_jobs(context);
             let corrected_bonds = list_corrected_bonds(&context.market, &market);
             context.market = market;
+            context.advance_run();
             orders.handle_corrections(context, &corrected_bonds);
             dealers.expire_prices(&corrected_bonds);
             orders.handle_market_change(context);
@@ -56,10 +57,35 @@ fn is_unlisted_payment(market: &Market, update: &LedgerUpdate) -> bool {
         || (effects.kind == PaymentKind::Transfer && market.get_member_by_account(&effects.sender).is_none())
 }
 
+/// Returns whether `update` may be the result of something that the gateway has signed under a market update of
+/// ledger time `update_time_ms`. A transfer needs only its asset, which [`is_unlisted_payment`] checks.
+fn may_require_update(update: &LedgerUpdate, update_time_ms: u64) -> bool {
+    let LedgerUpdate::Receipt { stream, receipt, .. } = update else { return false };
+    receipt.get_header().ledger_time_ms >= update_time_ms
+        && match receipt.get_event() {
+            Event::PaymentApplied(effects) => {
+                effects.kind != PaymentKind::Transfer && *stream == Stream::Account(effects.sender)
+            }
+            Event::ClaimChallenged { .. }
+            | Event::ClaimDefended { .. }
+            | Event::ClaimSettled { .. }
+            | Event::ClaimRejected { .. }
+            | Event::OperationRefused { .. }
+            | Event::BondChanged { .. } => false,
+            _ => true,
+        }
+}
+
 impl GatewayCore {
     pub(super) fn apply_configuration(&mut self) {
         let context = &mut self.context;
-        context.configuration = context.ledger.get_configuration().clone();
+        let previous =
+            std::mem::replace(&mut context.configuration, context.ledger.get_configuration().clone());
+        if previous.get_accounts().list_frozen_accounts()
+            != context.configuration.get_accounts().list_frozen_accounts()
+        {
+            self.orders.handle_market_change(context);
+        }
         let start_ms = context.complete.map(|_| context.now_ms);
         context.venues.set_configuration(&context.configuration, start_ms);
         self.dealers.handle_market_change(context);
@@ -69,13 +95,24 @@ impl GatewayCore {
     /// they wait for it. A gateway that has caught up once signed every new trade, but no incoming payment.
     /// It applies receipts until one is such a payment, or until the wallets' histories, which restore the holdings at
     /// a late roll, reach their limit.
+    ///
+    /// A takeover continues likewise. Unless its log shows that the run has had no later market, it also stops at a receipt
+    /// that may require the update, until it has caught up.
     pub(super) fn is_waiting_for_update(&self) -> bool {
         let Self { context, distributions, watcher, ledger_updates, .. } = self;
-        (context.complete.is_none()
+        let missing_update =
+            list_market_commitments(&context.configuration).nth(context.market.history.updates.len());
+        let Some((_, update_time_ms)) = missing_update else { return false };
+        let is_catching_up = context.complete.is_none();
+        let has_market_of_run =
+            context.run.is_some_and(|run| run.market_update_count <= context.market.get_update_count());
+        (is_catching_up && !context.is_takeover)
             || distributions.is_history_full()
             || watcher.is_reading_ahead
-            || ledger_updates.iter().any(|update| is_unlisted_payment(&context.market, update)))
-            && context.market.is_behind(&context.configuration)
+            || ledger_updates.iter().any(|update| {
+                is_unlisted_payment(&context.market, update)
+                    || (is_catching_up && !has_market_of_run && may_require_update(update, update_time_ms))
+            })
     }
 
     /// Receipts wait for a due roll, since a coupon's holdings are those of the wallets at its ledger time.

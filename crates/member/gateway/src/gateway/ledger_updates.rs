@@ -17,6 +17,7 @@ use crate::{
     api::EventKind,
     payments::create_payment_update,
     trades::{PendingTrade, create_trade_status, record_trade, report_pending_trades, update_trade_status},
+    wallet_snapshots::save_due_snapshot,
     watcher::NoticeLookup,
 };
 
@@ -25,7 +26,8 @@ impl GatewayCore {
         for update in updates {
             match update {
                 LedgerUpdate::Configuration(_) => self.apply_configuration(),
-                LedgerUpdate::Receipt { stream: Stream::Changes, .. } => {}
+                LedgerUpdate::Receipt { stream: Stream::Changes, .. }
+                | LedgerUpdate::Withheld { stream: Stream::Changes, .. } => {}
                 update => self.ledger_updates.push_update(self.context.now_ms, update),
             }
         }
@@ -42,7 +44,8 @@ impl GatewayCore {
     pub(super) fn can_apply_ledger_updates(&self) -> bool {
         !self.ledger_updates.is_empty()
             && !self.is_waiting_for_roll()
-            && self.context.replicas.is_restored()
+            && (self.context.copies.is_restored()
+                || (self.context.is_takeover && self.ledger_updates.has_cached_updates()))
             && !self.context.log.is_encoding_checkpoint()
     }
 
@@ -52,21 +55,20 @@ impl GatewayCore {
         if !self.can_apply_ledger_updates() {
             return;
         }
-        let updates = self.ledger_updates.take_slice();
-        let accounts = &self.context.accounts;
-        let find_account = |stream: &Stream| match stream {
-            Stream::Account(key) => accounts.find_account(key),
-            _ => None,
-        };
+        if self.ledger_updates.has_cached_updates() {
+            return self.apply_cached_slice();
+        }
+        let (updates, now_ms) =
+            (self.ledger_updates.take_slice(self.context.complete.is_none()), self.context.now_ms);
         let receipts: Vec<_> = (updates.iter())
             .filter_map(|update| match update {
-                LedgerUpdate::Receipt { stream, receipt, .. } => Some((
-                    find_account(stream).expect("only hosted accounts are subscribed"),
-                    receipt.clone(),
-                )),
+                LedgerUpdate::Receipt { stream, receipt, .. } => {
+                    Some((self.find_account(stream), receipt.clone()))
+                }
                 _ => None,
             })
             .collect();
+        let accounts = &self.context.accounts;
         let events =
             receipts.iter().map(|(account, receipt)| (&*accounts[*account].keys, receipt.get_event()));
         let mut opened_events = receipts.iter().zip(open_events(events, &mut self.context.rng));
@@ -74,16 +76,20 @@ impl GatewayCore {
             match update {
                 LedgerUpdate::Receipt { sequence, .. } => {
                     let ((account, receipt), opened) = opened_events.next().expect("each receipt was opened");
-                    self.distributions.observe_receipt(&mut self.context, *account, receipt);
                     self.apply_receipt(*account, sequence, receipt, &opened);
+                    let key = self.context.accounts[*account].keys.get_account();
+                    self.event_cache.add_event(
+                        now_ms,
+                        key,
+                        sequence,
+                        Some((receipt, &opened.into_openings())),
+                    );
                 }
-                LedgerUpdate::Withheld { stream, .. } => {
-                    let accounts = &mut self.context.accounts;
-                    if let Stream::Account(key) = stream
-                        && let Some(account) = accounts.find_account(&key)
-                    {
-                        accounts.update_funds(account).skip_event();
-                    }
+                LedgerUpdate::Withheld { stream, sequence } => {
+                    let account = self.find_account(&stream);
+                    self.context.accounts.update_funds(account).skip_event();
+                    let key = self.context.accounts[account].keys.get_account();
+                    self.event_cache.add_event(now_ms, key, sequence, None);
                 }
                 LedgerUpdate::Configuration(_) => {}
                 LedgerUpdate::Complete(header) => self.handle_complete(&header),
@@ -98,7 +104,41 @@ impl GatewayCore {
         }
     }
 
+    fn apply_cached_slice(&mut self) {
+        for cached_update in self.ledger_updates.take_cached_slice() {
+            match cached_update {
+                (LedgerUpdate::Receipt { stream, sequence, receipt }, Some(openings)) => {
+                    let opened = openings.attach_event(receipt.get_event());
+                    self.apply_receipt(self.find_account(&stream), sequence, &receipt, &opened);
+                }
+                (LedgerUpdate::Withheld { stream, .. }, _) => {
+                    let account = self.find_account(&stream);
+                    self.context.accounts.update_funds(account).skip_event();
+                }
+                _ => unreachable!("the cache holds only opened receipts and withheld events"),
+            }
+        }
+    }
+
+    fn find_account(&self, stream: &Stream) -> AccountIndex {
+        let Stream::Account(key) = stream else { unreachable!("only the events of accounts are queued") };
+        self.context.accounts.find_account(key).expect("only hosted accounts are subscribed")
+    }
+
     fn apply_receipt(
+        &mut self,
+        account: AccountIndex,
+        sequence: u64,
+        receipt: &Arc<Receipt>,
+        opened: &OpenedEvent,
+    ) {
+        self.distributions.observe_receipt(&mut self.context, account, receipt);
+        self.netting.observe_receipt(&mut self.context, account, sequence, receipt);
+        self.apply_event(account, sequence, receipt, opened);
+        save_due_snapshot(&mut self.context, account, receipt.get_header().height);
+    }
+
+    fn apply_event(
         &mut self,
         account: AccountIndex,
         sequence: u64,
@@ -110,7 +150,11 @@ impl GatewayCore {
         context.log.count_event();
         let debit = context.accounts[account].get_wallet().compute_debit(opened);
         context.accounts.update_funds(account).apply_event(opened);
-        if let Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } = receipt.get_event() {
+        context.observe_credit_event(account, receipt.get_event(), opened);
+        if let Event::TradeSettled(effects)
+        | Event::TradeBooked(effects)
+        | Event::ClaimAccepted { effects, .. } = receipt.get_event()
+        {
             let party = if effects.reference.client == own_key { Party::Client } else { Party::Dealer };
             if context.complete.is_some() {
                 context.metrics.trade_input_count += effects.get_party(party).spent_notes.len() as u64;
@@ -129,7 +173,7 @@ impl GatewayCore {
                     );
                 }
             } else {
-                dealers.handle_trade(context, effects, account);
+                dealers.handle_trade(context, effects, opened.get_trade_lines().unwrap_or_default(), account);
             }
         }
         if let Some(status) = create_trade_status(&context.market, own_key, receipt, opened) {
@@ -198,6 +242,12 @@ impl GatewayCore {
             | Event::BondChanged { .. }
             | Event::BatchExecuted { .. }
             | Event::WindowsStarted { .. }
+            | Event::TradeBooked(_)
+            | Event::SetTendered(_)
+            | Event::SetSettled(_)
+            | Event::SetCancelled(_)
+            | Event::SetReleased { .. }
+            | Event::NettingApplied(_)
             | Event::ConfigurationChanged(_) => {}
         }
     }
@@ -209,6 +259,8 @@ impl GatewayCore {
             tracing::info!(height = header.height, "caught up with the ledger");
             report_pending_trades(context);
         }
+        context.advance_run();
+        context.review_credit(header.ledger_time_ms);
         watcher.resume_checks();
         watcher.expire_trial_batches(context, header.ledger_time_ms);
         watcher.clear_restored_claims();
@@ -216,6 +268,7 @@ impl GatewayCore {
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);
+        self.netting.handle_complete(context, header.ledger_time_ms);
         self.distributions.handle_complete(context, header.ledger_time_ms);
         watcher.own_claims.defend_due_claims(context, header.ledger_time_ms);
         for (caller, call) in reads.take_ready_calls(context.now_ms, header.height) {

@@ -1,7 +1,9 @@
 //! The gateway's core, which routes each input to its component.
 
+mod authorization;
 mod calls;
 mod changes;
+mod early_calls;
 mod ledger_updates;
 mod update_queue;
 
@@ -18,26 +20,34 @@ use vireo_protocol::{
     rpc::LedgerRequest,
     wire::{Channel, Envelope},
 };
-use vireo_runtime::{Core, Effects, Input, LeaseRequirement, NodeContext, RegisterRequest, RegisterResponse};
+use vireo_replication::Session;
+use vireo_runtime::{
+    Core, CpuPressure, Effects, Input, LeaseRequirement, NodeContext, RegisterRequest, RegisterResponse,
+    TableReader,
+};
 use vireo_wallet::Allocation;
 
 use self::update_queue::UpdateQueue;
 use crate::{
     accounts::{Accounts, Holder},
-    api::{EventKind, Failure, MembersFile, Reply},
+    api::{Call, EventKind, Failure, MembersFile, Reply},
     auctions::AuctionRecorder,
     clock::WallClock,
-    context::{Completed, Completion, Context, SyncAction},
+    context::{Caller, Completed, Completion, Context, SyncAction},
+    copies::Copies,
+    credit::{CreditHolder, Recovery},
     dealers::{Dealers, Presence},
     distributions::Distributions,
     event_buffer::EventBuffer,
-    front_end::LedgerClock,
+    event_cache::EventCache,
+    front_end::{Directory, LedgerClock},
+    history::History,
     ledger_clients::LedgerClients,
     log::LogWriter,
+    netting::Netting,
     orders::Orders,
     payments::Payments,
     reads::Reads,
-    replicas::Replicas,
     storage::{flush_log, recover_state},
     venue_lists::{VenueLists, finish_saving},
     venues::Venues,
@@ -49,20 +59,32 @@ pub struct GatewayCore {
     orders: Orders,
     dealers: Dealers,
     payments: Payments,
+    netting: Netting,
     distributions: Distributions,
     watcher: Watcher,
     reads: Reads,
     ledger_updates: UpdateQueue,
+    event_cache: EventCache,
+    early_calls: Vec<(Caller, Call)>,
     ledger_clock: Option<LedgerClock>,
     is_lease_missing: bool,
 }
 
 impl GatewayCore {
-    /// Recovers the state in `node.entries`, which may be empty or old.
-    pub fn new(node: NodeContext, market: Arc<Market>, members: MembersFile) -> anyhow::Result<Self> {
+    /// Recovers the state in `node.entries`, `table` and `event_cache`, which may be empty or old.
+    pub fn new(
+        node: NodeContext,
+        table: Arc<dyn TableReader>,
+        market: Arc<Market>,
+        members: MembersFile,
+        mut event_cache: EventCache,
+    ) -> anyhow::Result<Self> {
         let mut rng = ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/gateway", &()).expose_bytes());
         let mut context = Context {
             now_ms: 0,
+            is_takeover: false,
+            run: None,
+            cpu_pressure: CpuPressure::NONE,
             clock: WallClock::new(
                 ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/clock", &()).expose_bytes()).random(),
             ),
@@ -75,13 +97,14 @@ impl GatewayCore {
             complete: None,
             complete_account_count: 0,
             accounts: Accounts::new(&node.secret, &market, members)?,
+            credit: Default::default(),
             venues: Venues::new(&node.configuration, rng.random::<u16>().into()),
             auctions: Default::default(),
             venue_lists: Default::default(),
-            finished: Default::default(),
-            payments: Default::default(),
+            history: History::new(table),
+            min_snapshot_interval: crate::api::MIN_SNAPSHOT_INTERVAL,
             failures: Default::default(),
-            replicas: Replicas::new(
+            copies: Copies::new(
                 node.secret.derive_secret("vireo/replicas", node.configuration.get_network_id()),
                 ChaCha12Rng::from_seed(*node.seed.derive_secret("vireo/replicas", &()).expose_bytes())
                     .random(),
@@ -95,11 +118,15 @@ impl GatewayCore {
             rng,
         };
         let (mut orders, mut watcher) = Default::default();
-        let mut dealers = Dealers::new(context.rng.random());
+        let mut dealers = Dealers::new(context.rng.random(), event_cache.get_ledger_time_ms());
         recover_state(node.entries.as_slice(), &mut context, &mut orders, &mut dealers, &mut watcher)?;
-        for account in context.accounts.iter() {
-            context.ledger.follow_account(&account.keys.signing_key, account.get_wallet().get_event_count());
+        let restored = event_cache.take_events(&context);
+        for (index, account) in context.accounts.iter().enumerate() {
+            let sequence = restored.next_sequences.get(&index).copied();
+            let sequence = sequence.unwrap_or(account.get_wallet().get_event_count());
+            context.ledger.follow_account(&account.keys.signing_key, sequence);
         }
+        restored.latest_header.into_iter().for_each(|header| context.ledger.restore_header(header));
         context.ledger.subscribe_to_changes();
         let (payments, distributions, reads) = Default::default();
         Ok(Self {
@@ -107,10 +134,13 @@ impl GatewayCore {
             orders,
             dealers,
             payments,
+            netting: Netting::default(),
             distributions,
             watcher,
             reads,
-            ledger_updates: UpdateQueue::default(),
+            ledger_updates: UpdateQueue::new(restored.updates),
+            event_cache,
+            early_calls: Vec::new(),
             ledger_clock: None,
             is_lease_missing: false,
         })
@@ -123,25 +153,50 @@ impl GatewayCore {
         self
     }
 
-    /// Replaces the default bound on the finished orders and payments whose outcomes a repeated id returns.
-    pub fn set_max_finished_count(&mut self, max_count: usize) {
-        self.context.finished.max_entry_count = max_count;
+    /// States whether the log is a replica's at a takeover, and so has everything that the previous process has sent.
+    pub fn with_takeover(mut self, is_takeover: bool) -> Self {
+        if is_takeover && self.context.credit.is_recovery_logged {
+            self.context.credit.recovery = Recovery::Complete;
+        }
+        self.context.is_takeover = is_takeover;
+        self
     }
 
-    /// Keeps the auctions of hosted clients from now on, in an archive under `data_directory`.
-    pub fn with_auction_archive(
-        mut self,
-        data_directory: &Path,
-        byte_budget: Option<u64>,
-    ) -> anyhow::Result<Self> {
-        self.context.auctions = AuctionRecorder::start(data_directory, byte_budget)?;
-        self.watcher.open_decision_log(data_directory)?;
+    /// Gives each restored order a new attempt, as a log before version 6 does.
+    pub fn discard_attempt_drafts(&mut self) {
+        for (nullifier, _) in self.orders.list_attempt_drafts() {
+            self.orders.restore_draft(&nullifier, None);
+        }
+    }
+
+    /// Replaces [`crate::api::MIN_SNAPSHOT_INTERVAL`], and scales the intervals of large wallets with it.
+    pub fn set_min_snapshot_interval(&mut self, event_count: u64) {
+        self.context.min_snapshot_interval = event_count;
+    }
+
+    /// Replaces the default number of rows that move from memory to the table together.
+    pub fn set_batch_row_count(&mut self, row_count: usize) {
+        self.context.history.batch_row_count = row_count;
+    }
+
+    /// Keeps the auctions of hosted clients and the decisions of hosted dealers in the logs of `session`, which are under
+    /// `data_directory`.
+    pub async fn with_archives(mut self, session: &Session, data_directory: &Path) -> anyhow::Result<Self> {
+        self.context.auctions = AuctionRecorder::open(session, data_directory)?;
+        self.watcher.open_decision_log(session).await?;
         Ok(self)
     }
 
     /// `get_unix_time_ms` returns the host's time, given the current `now_ms`.
     pub fn with_host_clock(mut self, get_unix_time_ms: fn(u64) -> u64) -> Self {
         self.context.clock.host_clock = Some(get_unix_time_ms);
+        self
+    }
+
+    /// Keeps the users in `directory` current.
+    pub(crate) fn with_directory(mut self, directory: tokio::sync::watch::Sender<Directory>) -> Self {
+        self.context.copies.users.directory = Some(directory);
+        self.context.publish_users();
         self
     }
 
@@ -188,11 +243,9 @@ impl GatewayCore {
                         self.orders.handle_clock_step(&mut self.context, delta_ms);
                     }
                 }
-                _ => self.context.replicas.client.handle_response(
-                    self.context.now_ms,
-                    &envelope.peer,
-                    response,
-                ),
+                _ => {
+                    self.context.copies.client.handle_response(self.context.now_ms, &envelope.peer, response)
+                }
             }),
             Channel::ToMember => self.handle_venue_message(envelope),
             Channel::ToVenue => envelope.decode().map(|message| {
@@ -222,7 +275,8 @@ impl GatewayCore {
             return Ok(());
         };
         match envelope.decode()? {
-            ToMember::Acknowledgement { round, credit, silent_dealers } => {
+            ToMember::Acknowledgement { round, credit, load, silent_dealers } => {
+                context.venues.record_load(context.now_ms, sender, load, context.cpu_pressure);
                 context.venues.handle_acknowledgement(context.now_ms, sender, round, credit);
                 if let Some(silences) = silent_dealers {
                     orders.handle_silences(context, sender, silences);
@@ -236,6 +290,7 @@ impl GatewayCore {
             ToMember::Shortfalls(shortfalls) => orders.handle_shortfalls(context, sender, shortfalls),
             ToMember::Equivocation(proof) => orders.handle_equivocation(context, sender, &proof),
             ToMember::Requests(requests) => {
+                context.venues.record_request(context.now_ms, sender.venue);
                 dealers.handle_requests(context, envelope.peer, sender.venue, requests)
             }
             ToMember::Matched { certificate, notices } => {
@@ -284,20 +339,26 @@ impl GatewayCore {
                     context.failures.confirm_failure();
                     context.emit_event(account, EventKind::Order(order.into()), None);
                 }
+                SyncAction::ReportProvisionalFailure(nullifier) => orders.report_failure(context, nullifier),
                 SyncAction::ConfirmQuotes(keys) => dealers.confirm_quotes(context, keys),
-                SyncAction::SendControls => context.send_controls(),
+                SyncAction::SendCopies(writes) => context.copies.client.release_writes(&writes),
+                SyncAction::StartPayment(nullifier) => payments.start_operation(context, &nullifier),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),
             }),
             Completed::Checkpoint(progress) => {
                 context.log.continue_checkpoint(progress, &mut context.effects)
             }
+            Completed::BatchStored => context.history.finish_batch(),
             Completed::Signed(attempts) => {
                 attempts.into_iter().for_each(|attempt| orders.handle_signed(context, attempt))
             }
             Completed::Dealer(completion) => dealers.handle_completion(context, completion),
             Completed::Proved { nullifier, expiry_ms, result } => {
                 payments.handle_proof(context, &nullifier, expiry_ms, result)
+            }
+            Completed::NettingProved { account, tag, result } => {
+                self.netting.handle_proof(context, account, tag, result)
             }
             Completed::VenuesSaved { caller, account, result } => {
                 finish_saving(context, caller, account, result)
@@ -323,6 +384,18 @@ impl GatewayCore {
 
     fn serve_allocations(&mut self) {
         let Self { context, orders, dealers, payments, .. } = self;
+        while let Some((account, answers)) = context.poll_credit() {
+            for (holder, counterparties) in answers {
+                match holder {
+                    CreditHolder::Order(nullifier) => {
+                        orders.handle_credit(context, nullifier, counterparties)
+                    }
+                    CreditHolder::Award(..) => {
+                        dealers.handle_credit(context, account, &holder, !counterparties.is_empty())
+                    }
+                }
+            }
+        }
         while let Some((account, allocations)) = context.accounts.poll_allocator() {
             for allocation in allocations {
                 match allocation {
@@ -330,11 +403,13 @@ impl GatewayCore {
                         Holder::Order(nullifier) => orders.handle_grant(context, nullifier, inputs),
                         Holder::Quote(id) => dealers.handle_allocation(context, id, inputs),
                         Holder::Payment(nullifier) => payments.start_attempt(context, &nullifier, &inputs),
+                        Holder::Netting => self.netting.handle_allocation(context, account, Some(inputs)),
                     },
                     Allocation::Insufficient { holder } => match holder {
                         Holder::Order(nullifier) => orders.fail_order(context, nullifier, Failure::Unfunded),
                         Holder::Quote(id) => dealers.handle_allocation(context, id, Vec::new()),
                         Holder::Payment(nullifier) => payments.handle_insufficient(context, &nullifier),
+                        Holder::Netting => self.netting.handle_allocation(context, account, None),
                     },
                     Allocation::Split { id, asset, inputs, amounts } => {
                         payments.start_split(context, account, id, asset, &inputs, &amounts)
@@ -344,10 +419,10 @@ impl GatewayCore {
         }
     }
 
-    fn advance_replicas(&mut self) {
+    fn advance_copies(&mut self) {
         let Self { context, orders, dealers, .. } = self;
-        context.replicate_failures(|context, failure| orders.report_final_failure(context, failure));
-        for (account, has_kill_switch_been_on) in context.replicate_controls() {
+        context.copy_failures(|context, failure| orders.report_final_failure(context, failure));
+        for (account, has_kill_switch_been_on) in context.copy_controls() {
             if has_kill_switch_been_on {
                 orders.cancel_orders(context, account);
             }
@@ -356,23 +431,34 @@ impl GatewayCore {
             }
             orders.handle_limits_change(context, account);
         }
-        let Context { now_ms, clock, replicas, configuration, effects, .. } = context;
+        context.copy_credit();
+        let writes = context.copies.client.take_new_writes();
+        if !writes.is_empty() {
+            context.log.run_after_sync(SyncAction::SendCopies(writes));
+        }
+        let Context { now_ms, clock, copies, configuration, effects, .. } = context;
         clock.send_due_probes(*now_ms, configuration, &mut effects.outbox);
         // Another process may have held the lease meanwhile, and changed the controls.
-        dealers.is_fenced &= self.is_lease_missing || !replicas.failures.is_exclusive(*now_ms);
-        replicas.client.send_requests(*now_ms, configuration, &mut effects.outbox);
+        dealers.is_fenced &= self.is_lease_missing || !copies.failures.is_exclusive(*now_ms);
+        copies.client.send_requests(*now_ms, configuration, &mut effects.outbox);
     }
 
     fn advance_components(&mut self) {
+        self.context.discard_earlier_run();
         if self.can_read_ledger() {
             let updates = self.context.ledger.advance(self.context.now_ms, &mut self.context.effects.outbox);
             self.queue_ledger_updates(updates);
         }
-        self.advance_replicas();
+        self.advance_copies();
         self.apply_ledger_updates();
+        self.release_early_calls();
+        self.event_cache.advance(self.context.now_ms, &self.context.log);
         self.dealers.prepare_round(&mut self.context);
         for (account, asset) in self.dealers.take_starved_assets() {
             self.orders.yield_notes(&mut self.context, account, asset);
+        }
+        for (account, counterparty) in self.dealers.take_starved_pairs(&self.context) {
+            self.orders.yield_credit(&mut self.context, account, counterparty);
         }
         let are_receipts_late =
             self.can_apply_ledger_updates() && self.ledger_updates.is_late(self.context.now_ms);
@@ -393,8 +479,14 @@ impl GatewayCore {
             context.send_reply(caller, Ok(Reply::Events(batch)));
         }
         dealers.start_delivered_timers(context);
-        let Context { now_ms, venues, configuration, market, effects, .. } = context;
-        venues.send_rounds(*now_ms, configuration, market.quote_timeout_ms, &mut effects.outbox);
+        let Context { now_ms, venues, configuration, market, cpu_pressure, effects, .. } = context;
+        venues.send_rounds(
+            *now_ms,
+            configuration,
+            market.quote_timeout_ms,
+            *cpu_pressure,
+            &mut effects.outbox,
+        );
         context.replies.send_replies(&mut context.effects.outbox);
     }
 }
@@ -420,7 +512,7 @@ impl Core for GatewayCore {
             Input::Connected(_) => {}
             Input::Disconnected(peer) => {
                 core.context.ledger.handle_disconnect(now_ms, &peer);
-                core.context.replicas.client.handle_disconnect(&peer);
+                core.context.copies.client.handle_disconnect(&peer);
                 core.context.events.handle_disconnect(&peer);
                 if let Some(node) = core.context.venues.find_node(&peer) {
                     core.context.venues.get_link(node.venue).handle_disconnect(now_ms, node.index);
@@ -440,8 +532,9 @@ impl Core for GatewayCore {
             context.ledger.get_next_deadline_ms().filter(|_| self.can_read_ledger()),
             self.can_apply_ledger_updates().then_some(0),
             context.accounts.get_next_deadline_ms(),
+            context.credit.get_next_deadline_ms(),
             Some(context.clock.get_next_deadline_ms()),
-            context.replicas.get_next_deadline_ms(),
+            context.copies.get_next_deadline_ms(),
             context.events.get_next_deadline_ms(),
             context.log.get_next_deadline_ms(),
             context.venues.get_next_deadline_ms(),
@@ -449,6 +542,8 @@ impl Core for GatewayCore {
             self.orders.price_requests.get_next_deadline_ms(),
             self.dealers.get_next_deadline_ms(context),
             self.watcher.get_next_deadline_ms(),
+            self.event_cache.get_next_deadline_ms(),
+            self.get_early_call_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
     }
@@ -456,9 +551,13 @@ impl Core for GatewayCore {
     fn set_fenced(&mut self, is_fenced: bool) {
         if std::mem::replace(&mut self.is_lease_missing, is_fenced) && !is_fenced {
             // The driver has dropped the earlier requests.
-            self.context.replicas.client.invalidate_versions();
+            self.context.copies.client.invalidate_versions();
         }
         self.dealers.is_fenced |= is_fenced;
+    }
+
+    fn set_cpu_pressure(&mut self, pressure: CpuPressure) {
+        self.context.cpu_pressure = pressure;
     }
 
     fn get_lease_requirement(envelope: &Envelope) -> LeaseRequirement {

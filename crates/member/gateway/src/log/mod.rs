@@ -1,27 +1,30 @@
-//! The format of the gateway's log: a checkpoint of its whole state, followed by the changes that the ledger does not record.
+//! The format of the gateway's log: a checkpoint of its state but the table, followed by the changes that the ledger does not record.
 //!
 //! A checkpoint is a snapshot of one instant. A worker encodes it, and it is appended in parts, between the changes
 //! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
+mod checkpoint_parts;
 mod writer;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::PublicKey;
-use vireo_protocol::{NetworkId, Nullifier};
+use vireo_crypto::{PublicKey, Secret};
+use vireo_market::{CurrencyValue, Date};
+use vireo_protocol::{DateBound, NetworkId, Nullifier, VenueId};
 use vireo_wallet::{GroupId, Wallet};
 
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
-    api::{Controls, Failure, NewOrder},
+    api::{AuditEntry, Controls, CreditControls, Failure, NewOrder},
+    copies::{CopyProgress, FinalFailure},
     distributions::Entitlements,
-    failures::{FailureLog, TagAliases},
-    finished::{Finished, FinishedEntries, OldTrades},
-    payments::PaymentIndex,
-    quote_records::{LegacyAnswerLog, LegacyAnswerRecord, QuoteRecord},
-    replicas::{FinalFailure, ReplicaProgress},
+    failures::{FailureTags, TagAliases},
+    finished::Finished,
+    history::RecentRows,
+    quote_records::{LegacyAnswerRecord, QuoteRecord},
     trades::PendingTrades,
+    users::{StoredUser, UserKey},
     watcher::{Claim, NoticeLookup, UnsyncedTrade},
 };
 
@@ -48,6 +51,35 @@ pub(crate) struct StoredOrder {
     pub lifetime: Lifetime,
     /// Why the order gets no further attempt.
     pub failure: Option<Failure>,
+}
+
+/// What determines an attempt's digest, together with its [`StoredOrder`], its notes and the market.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AttemptDraft {
+    pub number: u16,
+    /// Of the attempt's secrets and salts.
+    pub seed: Secret,
+    pub market_sequence: u64,
+    pub market_date: Date,
+    pub limits: Vec<u64>,
+    pub collar_published_unix_ms: Option<u64>,
+    pub currency_values: Vec<CurrencyValue>,
+    pub dealers: Vec<PublicKey>,
+    pub venues: Vec<VenueId>,
+    pub expiry_ms: u64,
+    pub expiry_reduction_ms: u32,
+    pub min_quote_expiry_ms: u64,
+    pub date_bound: DateBound,
+    pub value_date: Option<Date>,
+}
+
+/// What a takeover inherits from the processes since the last start that was none, once one of them has caught up.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RunProgress {
+    /// The ledger time by which every lease of an earlier run has ended, on any disk.
+    pub min_failure_time_ms: u64,
+    /// The run has signed nothing under a market with more updates.
+    pub market_update_count: u64,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -77,9 +109,9 @@ pub(crate) enum LogRecord {
     },
     /// Only in logs of version 5.
     LegacyAnswer(LegacyAnswerRecord),
-    FailureReplicated(FinalFailure),
+    FailureCopied(FinalFailure),
     /// It is repeated in each generation, since no checkpoint holds it.
-    Replicated(ReplicaProgress),
+    Copied(CopyProgress),
     /// The account's kill switch was on until this Unix time. It too is repeated in each generation.
     KillSwitchEnded(PublicKey, u64),
     /// The auction archive may lack the notices of these trades, which precede this generation's checkpoint.
@@ -94,6 +126,37 @@ pub(crate) enum LogRecord {
         delta_ms: i64,
     },
     Quote(QuoteRecord),
+    /// It precedes the put of the batch of rows with this number.
+    BatchStarted(u64),
+    Credit(CreditRecord),
+    /// The order's current attempt, or `None` once it has none.
+    AttemptDrafted(Nullifier, Option<Arc<AttemptDraft>>),
+    /// `None` starts a run.
+    RunAdvanced(Option<RunProgress>),
+    User(UserRecord),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum UserRecord {
+    Set(UserKey, Option<StoredUser>),
+    /// The users whose latest change no quorum has.
+    Uncopied(Vec<UserKey>),
+    /// An entry of the account's audit log.
+    Audited(PublicKey, Box<AuditEntry>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum CreditRecord {
+    ControlsSet(PublicKey, CreditControls),
+    /// The version of the credit register, and the accounts whose latest change no quorum has.
+    Copied {
+        version: u64,
+        uncopied_accounts: Vec<PublicKey>,
+    },
+    /// An order, and the dealers against which it holds credit. An empty list means that no attempt is live.
+    Reserved(Nullifier, Vec<PublicKey>),
+    /// Whether the log has every reservation of this and of each earlier process that the ledger can still book.
+    Recovered(bool),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -106,7 +169,7 @@ pub(crate) enum EntryKind {
 }
 
 /// Precedes the body of each log entry.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EntryHeader {
     pub version: u32,
     pub network_id: NetworkId,
@@ -128,26 +191,27 @@ pub(crate) struct StoredAccount {
 #[derive(BorshDeserialize)]
 pub(crate) struct Checkpoint {
     pub funds: CheckpointFunds,
-    pub history: CheckpointHistory,
+    pub state: CheckpointState,
 }
 
 /// The part of a checkpoint for whose encoding ledger updates wait, because one of them would copy it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct CheckpointFunds {
     pub accounts: Vec<StoredAccount>,
-    pub payments: PaymentIndex,
 }
 
-/// The part of a checkpoint that grows with the number of orders. Nothing waits for its encoding.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct CheckpointHistory {
-    pub finished: FinishedEntries,
-    pub old_trades: OldTrades,
-    pub failures: FailureLog,
+/// The rest of a checkpoint. Nothing waits for its encoding.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CheckpointState {
+    pub rows: RecentRows,
+    pub failure_tags: FailureTags,
     pub orders: Vec<StoredOrder>,
     pub claims: Vec<(Nullifier, Claim)>,
     pub own_claims: Vec<(Nullifier, NoticeLookup)>,
     pub attempt_inputs: Vec<AttemptInputs>,
-    pub legacy_answers: LegacyAnswerLog,
     pub quotes: Vec<QuoteRecord>,
+    pub credit: Vec<CreditRecord>,
+    pub attempt_drafts: Vec<(Nullifier, Arc<AttemptDraft>)>,
+    pub run: Option<RunProgress>,
+    pub users: Vec<UserRecord>,
 }

@@ -1,41 +1,48 @@
 //! Groups changes into log entries, and appends checkpoints in parts.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::BorshSerialize;
 use vireo_crypto::PublicKey;
 use vireo_protocol::{NetworkId, wire::encode};
-use vireo_runtime::{Effects, Priority};
+use vireo_runtime::{CpuPressure, Effects, Priority};
 
-use super::{Checkpoint, CheckpointHistory, EntryHeader, EntryKind, LOG_VERSION, LogRecord};
+use super::{
+    Checkpoint, CheckpointState, EntryHeader, EntryKind, LOG_VERSION, LogRecord,
+    checkpoint_parts::CheckpointParts,
+};
 use crate::{
+    batch_pacer::BatchPacer,
     context::{Completed, Completion, SyncAction},
-    replicas::ReplicaProgress,
+    copies::CopyProgress,
 };
 
-/// The least mean time between two entries of changes. A sync costs as much CPU as the rest of an order, and the attempts of
-/// one entry also share their signing job and their messages.
-const MIN_ENTRY_INTERVAL_MS: u64 = 20;
-/// This many entries may follow a pause without any delay.
-const BURST_ENTRY_COUNT: u64 = 8;
-/// A checkpoint is written after this many changes and events, or after one for each
-/// [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous checkpoint if that is more.
-const MIN_CHECKPOINT_CHANGES: usize = 20_000;
-const CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
-const CHECKPOINT_PART_BYTES: usize = 256 << 10;
+/// The least mean time between two entries of changes, without CPU pressure and with the most. A commit costs more CPU time
+/// than the rest of an order, and the attempts of one entry also share their signing job and their messages.
+const MIN_ENTRY_INTERVAL_MS: u64 = 5;
+const MAX_ENTRY_INTERVAL_MS: u64 = 100;
+/// A checkpoint follows one change for each [`CHECKPOINT_BYTES_PER_CHANGE`] of the previous one, within this range. Its
+/// end bounds the work of a restart.
+const CHECKPOINT_CHANGES: RangeInclusive<usize> = 20_000..=120_000;
+const CHECKPOINT_BYTES_PER_CHANGE: usize = 30;
+/// A checkpoint that would exceed this follows more changes than that range allows.
+const MAX_CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
+/// A restart reads an event from the ledger again and opens it, which costs at least this many changes.
+const CHANGES_PER_EVENT: usize = 5;
 
 pub(crate) enum CheckpointProgress {
     /// The encoding so far.
-    Encoded(Vec<u8>),
+    Encoded(Box<CheckpointParts>),
     PartSynced,
 }
 
 enum CheckpointStage {
     Idle,
-    EncodingFunds(Box<CheckpointHistory>),
-    EncodingHistory,
-    /// The part that ends at this offset is unsynced.
-    Writing(usize),
+    EncodingFunds(Box<CheckpointState>),
+    EncodingState,
+    /// These follow a part that is unsynced.
+    Writing(Box<CheckpointParts>),
+    WritingLastPart,
 }
 
 pub(crate) struct LogWriter {
@@ -44,14 +51,16 @@ pub(crate) struct LogWriter {
     actions: Vec<SyncAction>,
     is_sync_requested: bool,
     is_entry_urgent: bool,
-    next_entry_ms: u64,
+    pacer: BatchPacer,
+    /// Whether `pacer` has already counted the next entry.
+    is_entry_reserved: bool,
     generation: u64,
     change_count: usize,
-    /// The encoding of the latest checkpoint. The next one reuses its memory.
-    checkpoint: Vec<u8>,
+    /// The size of the latest checkpoint.
+    checkpoint_bytes: usize,
     stage: CheckpointStage,
     /// That of the latest entry with one. It is repeated before the earlier generations are pruned.
-    pub replica_progress: ReplicaProgress,
+    pub copy_progress: CopyProgress,
     /// The latest [`LogRecord::KillSwitchEnded`] of each account, which is repeated likewise.
     pub kill_switch_end_times_ms: BTreeMap<PublicKey, u64>,
 }
@@ -64,19 +73,21 @@ impl LogWriter {
             actions: Vec::new(),
             is_sync_requested: false,
             is_entry_urgent: false,
-            next_entry_ms: 0,
+            pacer: BatchPacer::default(),
+            is_entry_reserved: false,
             generation: 0,
             change_count: 0,
-            checkpoint: Vec::new(),
+            checkpoint_bytes: 0,
             stage: CheckpointStage::Idle,
-            replica_progress: ReplicaProgress::default(),
+            copy_progress: CopyProgress::default(),
             kill_switch_end_times_ms: BTreeMap::new(),
         }
     }
 
-    /// Continues a recovered log, in which `change_count` changes follow `checkpoint`.
-    pub fn resume_log(&mut self, generation: u64, checkpoint: Vec<u8>, change_count: usize) {
-        (self.generation, self.checkpoint, self.change_count) = (generation, checkpoint, change_count);
+    /// Continues a recovered log, in which `change_count` changes follow a checkpoint of `checkpoint_bytes`.
+    pub fn resume_log(&mut self, generation: u64, checkpoint_bytes: usize, change_count: usize) {
+        (self.generation, self.checkpoint_bytes, self.change_count) =
+            (generation, checkpoint_bytes, change_count);
     }
 
     pub fn append_change(&mut self, change: LogRecord) {
@@ -92,7 +103,7 @@ impl LogWriter {
 
     /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
     pub fn count_event(&mut self) {
-        self.change_count += 1;
+        self.change_count += CHANGES_PER_EVENT;
     }
 
     pub fn run_after_sync(&mut self, action: SyncAction) {
@@ -100,7 +111,7 @@ impl LogWriter {
         self.request_sync();
     }
 
-    /// Like [`Self::run_after_sync`], but does not wait for [`MIN_ENTRY_INTERVAL_MS`].
+    /// Like [`Self::run_after_sync`], but does not wait for the interval between entries.
     pub fn run_after_urgent_sync(&mut self, action: SyncAction) {
         self.run_after_sync(action);
         self.is_entry_urgent = true;
@@ -115,31 +126,47 @@ impl LogWriter {
         matches!(self.stage, CheckpointStage::EncodingFunds(_))
     }
 
+    /// Returns the generations from that of the last complete checkpoint to the current one.
+    pub fn list_live_generations(&self) -> std::ops::RangeInclusive<u64> {
+        self.generation - u64::from(!matches!(self.stage, CheckpointStage::Idle))..=self.generation
+    }
+
     pub fn get_next_deadline_ms(&self) -> Option<u64> {
-        let due_ms = if self.is_entry_urgent { 0 } else { self.next_entry_ms };
+        let due_ms = if self.is_entry_urgent { 0 } else { self.get_next_entry_ms() };
         (self.is_sync_requested || !self.changes.is_empty()).then_some(due_ms)
     }
 
-    /// Returns the time from which an entry keeps to [`MIN_ENTRY_INTERVAL_MS`].
+    /// Returns the time from which an entry keeps to the interval between entries.
     pub fn get_next_entry_ms(&self) -> u64 {
-        self.next_entry_ms
+        self.pacer.get_next_batch_ms()
     }
 
     pub fn is_entry_due(&self, now_ms: u64) -> bool {
         self.get_next_deadline_ms().is_some_and(|due_ms| due_ms <= now_ms)
     }
 
-    pub fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
+    /// Counts the next entry from now on. The caller makes it urgent once its changes are ready, and other changes wait to
+    /// join it instead of taking a commit of their own.
+    pub fn reserve_entry(&mut self, now_ms: u64, pressure: CpuPressure) {
+        if !std::mem::replace(&mut self.is_entry_reserved, true) {
+            self.pacer.record_batch(
+                now_ms,
+                pressure.scale_interval_ms(MIN_ENTRY_INTERVAL_MS, MAX_ENTRY_INTERVAL_MS),
+            );
+        }
+    }
+
+    pub fn advance(&mut self, now_ms: u64, pressure: CpuPressure, effects: &mut Effects<Completion>) {
         if !self.is_entry_due(now_ms) {
             return;
         }
-        let burst_start_ms = now_ms.saturating_sub((BURST_ENTRY_COUNT - 1) * MIN_ENTRY_INTERVAL_MS);
-        self.next_entry_ms = self.next_entry_ms.clamp(burst_start_ms, now_ms) + MIN_ENTRY_INTERVAL_MS;
+        self.reserve_entry(now_ms, pressure);
+        self.is_entry_reserved = false;
         self.is_entry_urgent = false;
         let entry = encode(&(self.create_header(EntryKind::Changes), &self.changes));
         for change in self.changes.drain(..) {
-            if let LogRecord::Replicated(progress) = change {
-                self.replica_progress = progress;
+            if let LogRecord::Copied(progress) = change {
+                self.copy_progress = progress;
             }
         }
         let on_synced = std::mem::take(&mut self.is_sync_requested)
@@ -151,8 +178,7 @@ impl LogWriter {
     pub fn is_checkpoint_due(&self) -> bool {
         matches!(self.stage, CheckpointStage::Idle)
             && self.changes.is_empty()
-            && self.change_count
-                >= MIN_CHECKPOINT_CHANGES.max(self.checkpoint.len() / CHECKPOINT_BYTES_PER_CHANGE)
+            && self.change_count >= compute_checkpoint_changes(self.checkpoint_bytes)
     }
 
     pub fn start_checkpoint(&mut self, checkpoint: Checkpoint, effects: &mut Effects<Completion>) {
@@ -160,46 +186,49 @@ impl LogWriter {
         let entry = encode(&(self.create_header(EntryKind::Changes), Vec::<LogRecord>::new()));
         (self.generation, self.change_count) = (self.generation + 1, 0);
         effects.append_entry(entry, self.generation, None);
-        self.stage = CheckpointStage::EncodingFunds(Box::new(checkpoint.history));
-        self.checkpoint.clear();
-        spawn_encoding(checkpoint.funds, std::mem::take(&mut self.checkpoint), Priority::Urgent, effects);
+        self.stage = CheckpointStage::EncodingFunds(Box::new(checkpoint.state));
+        let parts = Box::new(CheckpointParts::new(self.create_header(EntryKind::CheckpointPart)));
+        spawn_encoding(checkpoint.funds, parts, Priority::Urgent, effects);
     }
 
     pub fn continue_checkpoint(&mut self, progress: CheckpointProgress, effects: &mut Effects<Completion>) {
-        if let CheckpointProgress::Encoded(bytes) = progress {
-            self.checkpoint = bytes;
-        }
-        self.stage = match std::mem::replace(&mut self.stage, CheckpointStage::Idle) {
-            CheckpointStage::EncodingFunds(history) => {
-                spawn_encoding(history, std::mem::take(&mut self.checkpoint), Priority::Normal, effects);
-                CheckpointStage::EncodingHistory
+        self.stage = match (std::mem::replace(&mut self.stage, CheckpointStage::Idle), progress) {
+            (CheckpointStage::EncodingFunds(state), CheckpointProgress::Encoded(parts)) => {
+                spawn_encoding(state, parts, Priority::Normal, effects);
+                CheckpointStage::EncodingState
             }
-            CheckpointStage::EncodingHistory => self.write_part(0, effects),
-            CheckpointStage::Writing(offset) if offset < self.checkpoint.len() => {
-                self.write_part(offset, effects)
+            (_, CheckpointProgress::Encoded(parts)) => {
+                self.checkpoint_bytes = parts.byte_count;
+                self.write_part(parts, effects)
             }
-            CheckpointStage::Writing(_) | CheckpointStage::Idle => CheckpointStage::Idle,
+            (CheckpointStage::Writing(parts), CheckpointProgress::PartSynced) => {
+                self.write_part(parts, effects)
+            }
+            (_, CheckpointProgress::PartSynced) => CheckpointStage::Idle,
         };
     }
 
-    fn write_part(&self, offset: usize, effects: &mut Effects<Completion>) -> CheckpointStage {
-        let end = self.checkpoint.len().min(offset + CHECKPOINT_PART_BYTES);
-        let is_last = end == self.checkpoint.len();
-        if is_last {
-            let mut changes = vec![LogRecord::Replicated(self.replica_progress.clone())];
-            let end_times_ms = self.kill_switch_end_times_ms.iter();
-            changes.extend(end_times_ms.map(|(key, end_ms)| LogRecord::KillSwitchEnded(*key, *end_ms)));
-            let entry = encode(&(self.create_header(EntryKind::Changes), changes));
-            effects.append_entry(entry, self.generation, None);
+    fn write_part(
+        &self,
+        mut parts: Box<CheckpointParts>,
+        effects: &mut Effects<Completion>,
+    ) -> CheckpointStage {
+        let on_synced = Some(Completion(Completed::Checkpoint(CheckpointProgress::PartSynced)));
+        if let Some(entry) = parts.take_full_entry() {
+            effects.append_entry(entry, self.generation, on_synced);
+            return CheckpointStage::Writing(parts);
         }
-        let kind = if is_last { EntryKind::LastCheckpointPart } else { EntryKind::CheckpointPart };
-        let entry = [&encode(&self.create_header(kind)), &self.checkpoint[offset..end]].concat();
-        let on_synced = Completion(Completed::Checkpoint(CheckpointProgress::PartSynced));
-        effects.append_entry(entry, self.generation, Some(on_synced));
-        if is_last {
-            effects.prune_log(self.generation);
-        }
-        CheckpointStage::Writing(end)
+        let mut changes = vec![LogRecord::Copied(self.copy_progress.clone())];
+        let end_times_ms = self.kill_switch_end_times_ms.iter();
+        changes.extend(end_times_ms.map(|(key, end_ms)| LogRecord::KillSwitchEnded(*key, *end_ms)));
+        effects.append_entry(
+            encode(&(self.create_header(EntryKind::Changes), changes)),
+            self.generation,
+            None,
+        );
+        effects.append_entry(parts.into_last_entry(), self.generation, on_synced);
+        effects.prune_log(self.generation);
+        CheckpointStage::WritingLastPart
     }
 
     fn create_header(&self, kind: EntryKind) -> EntryHeader {
@@ -207,15 +236,52 @@ impl LogWriter {
     }
 }
 
-/// Appends the encoding of `value` to `bytes` on a worker.
+/// Returns the number of changes between a checkpoint of `checkpoint_bytes` and the next one.
+fn compute_checkpoint_changes(checkpoint_bytes: usize) -> usize {
+    (checkpoint_bytes / CHECKPOINT_BYTES_PER_CHANGE)
+        .clamp(*CHECKPOINT_CHANGES.start(), *CHECKPOINT_CHANGES.end())
+        .max(checkpoint_bytes / MAX_CHECKPOINT_BYTES_PER_CHANGE)
+}
+
+/// Appends the encoding of `value` to `parts` on a worker.
 fn spawn_encoding(
     value: impl BorshSerialize + Send + 'static,
-    mut bytes: Vec<u8>,
+    mut parts: Box<CheckpointParts>,
     priority: Priority,
     effects: &mut Effects<Completion>,
 ) {
     effects.spawn_job(priority, move || {
-        value.serialize(&mut bytes).expect("encoding into memory cannot fail");
-        Completion(Completed::Checkpoint(CheckpointProgress::Encoded(bytes)))
+        value.serialize(&mut *parts).expect("encoding into memory cannot fail");
+        Completion(Completed::Checkpoint(CheckpointProgress::Encoded(parts)))
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn space_checkpoints_by_their_size() {
+        let change_counts = [0, 3_000_000, 12_000_000, 40_000_000].map(compute_checkpoint_changes);
+        assert_eq!(change_counts, [20_000, 100_000, 120_000, 200_000]);
+    }
+
+    #[test]
+    fn join_a_waiting_change_to_a_reserved_entry() {
+        let (mut writer, mut effects) = (LogWriter::new(NetworkId([1; 32])), Effects::default());
+        while writer.get_next_entry_ms() <= 1_000 {
+            writer.request_sync();
+            writer.advance(1_000, CpuPressure::MAX, &mut effects);
+        }
+        let (due_ms, entry_count) = (writer.get_next_entry_ms(), effects.log_commands.len());
+        writer.request_sync();
+
+        writer.reserve_entry(due_ms, CpuPressure::MAX);
+        writer.advance(due_ms, CpuPressure::MAX, &mut effects);
+        writer.append_urgent_change(LogRecord::Restored);
+        writer.advance(due_ms + 1, CpuPressure::MAX, &mut effects);
+
+        assert_eq!(effects.log_commands.len(), entry_count + 1);
+        assert_eq!(writer.get_next_entry_ms(), due_ms + MAX_ENTRY_INTERVAL_MS);
+    }
 }

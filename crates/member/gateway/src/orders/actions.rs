@@ -13,7 +13,12 @@ use super::{
     history::Conditions,
     order_state::{Action, LinkStatus, Phase, Progress},
 };
-use crate::{accounts::Holder, context::Context, log::LogRecord};
+use crate::{
+    accounts::Holder,
+    context::Context,
+    credit::CreditHolder,
+    log::{CreditRecord, LogRecord},
+};
 
 /// The entries of one order in the indexes of [`Orders`] and of its `Admission`.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -66,6 +71,7 @@ pub(super) fn log_exclusion((dealer, exclusion_ms): Exclusion) {
 impl Orders {
     pub(super) fn create_conditions(&self, context: &Context, order: &OpenOrder) -> Conditions {
         let (now_ms, ledger_time_ms) = (context.now_ms, context.estimate_ledger_time_ms());
+        let venue_overload_ms = context.venues.find_overload_ms(now_ms);
         Conditions {
             now_ms,
             ledger_time_ms,
@@ -73,10 +79,13 @@ impl Orders {
             remaining_ms: (order.stored.lifetime.deadline_ms.saturating_sub(ledger_time_ms))
                 .min(order.bounds.stop_ms.saturating_sub(now_ms)),
             is_overloaded: self.admission.is_ledger_overloaded(now_ms)
-                || context.venues.is_overloaded(now_ms),
-            was_overloaded: self.admission.was_ledger_overloaded(now_ms)
-                || context.venues.is_overloaded(now_ms),
+                || venue_overload_ms
+                    .is_some_and(|overload_ms| self.admission.may_hide_overload(now_ms, overload_ms)),
+            was_overload_confirmed: self.admission.was_ledger_overloaded(now_ms)
+                || context.venues.is_overload_confirmed(now_ms),
+            was_overloaded: self.admission.was_ledger_overloaded(now_ms) || venue_overload_ms.is_some(),
             is_halted: self.admission.is_stalled(now_ms),
+            halt_end_ms: self.admission.stall_end_ms,
             is_ledger_delayed: self.block_rate.is_ledger_delayed(now_ms),
         }
     }
@@ -104,6 +113,10 @@ impl Orders {
             Inputs { conditions, health: &mut self.dealer_health, get_link_status: &get_link_status };
         let actions = transition(&mut order.progress, inputs);
         let (account, new_keys) = (order.account, IndexKeys::new(&order.progress));
+        order.update_window_slot(conditions.now_ms, &mut self.dealer_health.windows);
+        if order.draft.take_if(|_| !order.progress.may_continue_attempt()).is_some() {
+            context.log.append_change(LogRecord::AttemptDrafted(nullifier, None));
+        }
         if was_cancelling && !order.progress.is_cancelling() {
             order.report_status(context, nullifier);
         }
@@ -161,11 +174,15 @@ impl Orders {
         match action {
             Action::Enqueue => self.admission.push_retry(nullifier),
             Action::Fail(failure) => self.fail_order(context, nullifier, failure),
-            Action::ReleaseNotes { had_notes } => {
-                context
-                    .accounts
-                    .update_allocator(self.orders[&nullifier].account)
-                    .release(Holder::Order(nullifier));
+            Action::Release { had_notes, had_credit } => {
+                let account = self.orders[&nullifier].account;
+                context.accounts.update_allocator(account).release(Holder::Order(nullifier));
+                context.credit.release_reservation(account, &CreditHolder::Order(nullifier));
+                if had_credit {
+                    context
+                        .log
+                        .append_change(LogRecord::Credit(CreditRecord::Reserved(nullifier, Vec::new())));
+                }
                 if had_notes {
                     context.log.append_change(LogRecord::InputsGranted((nullifier, Vec::new())));
                 }
@@ -176,6 +193,9 @@ impl Orders {
                 context.auctions.expect_notices(digest, venues);
                 venues.iter().for_each(|venue| context.venues.get_link(*venue).submit_order(digest, &order));
                 self.attempts.insert(digest, nullifier);
+            }
+            Action::MarkContinued(digest, venue, timeout_ms) => {
+                context.venues.get_link(venue).mark_continued(&digest, timeout_ms)
             }
             Action::Forget(digest) => _ = self.attempts.remove(&digest),
             Action::EndPath(digest, venue) => context.venues.get_link(venue).remove_order(&digest),
@@ -216,6 +236,9 @@ impl Orders {
                 context.venues.get_venue_health(venue).record_failure(now_ms)
             }
             Action::CountOutcome(venue) => self.admission.count_outcome(now_ms, venue),
+            // A dealer that is frozen after its quote can split no note for its award.
+            Action::CountFailedMatch { dealer, .. } | Action::CountShortfall(dealer, _)
+                if context.is_frozen(&dealer) => {}
             Action::CountFailedMatch { dealer, is_repeated } => self
                 .exclusions
                 .record_failed_match(now_ms, dealer, is_repeated)

@@ -49,7 +49,7 @@ impl Orders {
         if let Some(trade) = context.accounts[account].pending_trades.get(nullifier) {
             return Some((trade.order.as_ref().map(|order| order.fingerprint), Some(trade.first_sequence)));
         }
-        let Finished { fingerprint, outcome } = context.finished.get(nullifier)?;
+        let Finished { fingerprint, outcome } = context.history.get_finished(nullifier)?;
         Some((fingerprint, outcome.get_sequences().map(|(first_sequence, _)| first_sequence)))
     }
 
@@ -189,15 +189,15 @@ impl Orders {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
         validate_hosted_order(context, account, order)?;
-        if context.replicas.failures.may_have_failed(|| compute_nullifier(context, account, &order.order_id))
-        {
+        if context.copies.failures.may_have_failed(|| compute_nullifier(context, account, &order.order_id)) {
             let message = format!(
                 "order_id {:?} may be that of a failed order which only a lost disk had; use another order_id",
                 order.order_id
             );
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
-        self.admission.check_capacity(context.now_ms, account, &self.order_shares)
+        self.admission.check_capacity(context.now_ms, account, &self.order_shares)?;
+        self.check_dealer_capacity(context, account, order)
     }
 
     pub fn get_order(

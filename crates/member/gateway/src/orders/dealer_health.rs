@@ -17,6 +17,7 @@ use vireo_market::{
 };
 use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
 
+use super::dealer_windows::DealerWindows;
 use crate::venues::DecisionNode;
 
 /// What an attempt knows of its wait for one dealer. All times are local.
@@ -55,15 +56,23 @@ struct DealerRecord {
     next_probe_ms: u64,
 }
 
-/// Its keys are dealers of the market, whose size bounds them.
 #[derive(Default)]
-pub(super) struct DealerHealth(BTreeMap<PublicKey, DealerRecord>);
+pub(super) struct DealerHealth {
+    /// Its keys are dealers of the market, whose size bounds them.
+    records: BTreeMap<PublicKey, DealerRecord>,
+    pub windows: DealerWindows,
+}
 
 /// Returns the values of the first venue that has [`DECISION_QUORUM`] of `reports`, which are in ascending order.
 fn find_quorum<T: Copy>(reports: impl Iterator<Item = (DecisionNode, T)>) -> Option<Vec<T>> {
     let reports: Vec<_> = reports.collect();
     let mut venues = reports.chunk_by(|(first, _), (second, _)| first.venue == second.venue);
     Some(venues.find(|reports| reports.len() >= DECISION_QUORUM)?.iter().map(|(_, value)| *value).collect())
+}
+
+/// A silence counts from the last heartbeat, after which the gateway may have run for another interval.
+fn is_outage_long(silence_ms: u64, quote_timeout_ms: u64) -> bool {
+    silence_ms >= quote_timeout_ms + MAX_WAIT_MS + HEARTBEAT_INTERVAL_MS
 }
 
 impl DealerRecord {
@@ -91,7 +100,7 @@ impl DealerRecord {
 impl DealerHealth {
     /// Returns whether this report confirms the dealer as late.
     pub fn record_overdue(&mut self, now_ms: u64, sender: DecisionNode, dealer: PublicKey) -> bool {
-        let record = self.0.entry(dealer).or_default();
+        let record = self.records.entry(dealer).or_default();
         let was_late = record.is_late(now_ms);
         record.overdue_reports.insert(sender, now_ms);
         !was_late && record.is_late(now_ms)
@@ -99,14 +108,14 @@ impl DealerHealth {
 
     /// Records that `dealer` has responded in time.
     pub fn withdraw_reports(&mut self, dealer: &PublicKey) {
-        if let Some(record) = self.0.get_mut(dealer) {
+        if let Some(record) = self.records.get_mut(dealer) {
             record.overdue_reports.clear();
         }
     }
 
     /// Records that an award of `leader` has expired without a funding. Returns whether a correct leader has seen that.
     pub fn record_expired_award(&mut self, now_ms: u64, leader: DecisionNode, dealer: PublicKey) -> bool {
-        let reports = &mut self.0.entry(dealer).or_default().expired_awards;
+        let reports = &mut self.records.entry(dealer).or_default().expired_awards;
         reports.insert(leader, now_ms);
         reports.retain(|_, time_ms| now_ms < *time_ms + REPORT_LIFETIME_MS);
         reports.keys().filter(|member| member.venue == leader.venue).count() >= DECISION_WEAK_QUORUM
@@ -115,13 +124,13 @@ impl DealerHealth {
     /// Replaces the list of `sender`. Returns whether it confirms a dealer as silent.
     pub fn record_silences(&mut self, now_ms: u64, sender: DecisionNode, silences: &[SilentDealer]) -> bool {
         let mut is_any_confirmed = false;
-        for (dealer, record) in &mut self.0 {
+        for (dealer, record) in &mut self.records {
             if silences.iter().all(|silence| silence.dealer != *dealer) {
                 record.silence_reports.remove(&sender);
             }
         }
         for silence in silences {
-            let record = self.0.entry(silence.dealer).or_default();
+            let record = self.records.entry(silence.dealer).or_default();
             let was_silent = record.find_silence_ms(now_ms).is_some();
             record.silence_reports.insert(sender, (now_ms, silence.duration_ms));
             is_any_confirmed |= !was_silent && record.find_silence_ms(now_ms).is_some();
@@ -130,22 +139,35 @@ impl DealerHealth {
     }
 
     pub fn is_late(&self, now_ms: u64, dealer: &PublicKey) -> bool {
-        self.0.get(dealer).is_some_and(|record| record.is_late(now_ms))
+        self.records.get(dealer).is_some_and(|record| record.is_late(now_ms))
     }
 
     /// Returns whether no other dealer is late. An overload delays all dealers, so it does not explain that.
     pub fn is_only_late_dealer(&self, now_ms: u64, dealer: &PublicKey) -> bool {
-        self.0.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms))
+        self.records.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms))
     }
 
     /// Returns the time since the last heartbeat of a dealer that is confirmed as silent.
     pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey) -> Option<u64> {
-        self.0.get(dealer)?.find_silence_ms(now_ms)
+        self.records.get(dealer)?.find_silence_ms(now_ms)
+    }
+
+    /// Returns how many orders may leave the queue of a late `dealer`. None waits for a dealer that is waived anyway.
+    ///
+    /// A spent budget is refilled while waivers end the waits, so a dealer needs half of it.
+    pub fn count_credits(&self, now_ms: u64, quote_timeout_ms: u64, dealer: &PublicKey) -> usize {
+        let is_waived = self.records.get(dealer).is_some_and(|record| {
+            record
+                .find_silence_ms(now_ms)
+                .is_some_and(|silence_ms| is_outage_long(silence_ms, quote_timeout_ms))
+                || record.compute_charged_ms(now_ms) > WAIT_BUDGET_MS / 2
+        });
+        if is_waived { usize::MAX } else { self.windows.count_credits(dealer) }
     }
 
     /// Returns whether all members should now ask `dealer`, and if so counts that probe.
     pub fn start_probe(&mut self, now_ms: u64, dealer: PublicKey) -> bool {
-        let record = self.0.entry(dealer).or_default();
+        let record = self.records.entry(dealer).or_default();
         let is_due = now_ms >= record.next_probe_ms;
         if is_due {
             record.next_probe_ms = now_ms + PROBE_INTERVAL_MS;
@@ -155,7 +177,7 @@ impl DealerHealth {
 
     /// Charges the dealer's budget for `wait` up to now. Waits that overlap count once.
     pub fn charge_wait(&mut self, now_ms: u64, dealer: PublicKey, wait: &Wait) {
-        let record = self.0.entry(dealer).or_default();
+        let record = self.records.entry(dealer).or_default();
         let start_ms = (wait.timeout_ms + FREE_WAIT_MS)
             .max(now_ms.saturating_sub(WAIT_REVIEW_INTERVAL_MS))
             .max(record.charged_until_ms);
@@ -167,12 +189,11 @@ impl DealerHealth {
 
     /// Returns when to waive `dealer`, or `None` to let the attempt end as incomplete. The first rule that fits applies.
     pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
-        let record = self.0.get(dealer)?;
+        let record = self.records.get(dealer)?;
         let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
         if let Some(silence_ms) = record.find_silence_ms(now_ms) {
-            // A silence counts from the last heartbeat, after which the gateway may have run for another interval.
-            let is_outage_long = silence_ms >= wait.quote_timeout_ms + MAX_WAIT_MS + HEARTBEAT_INTERVAL_MS;
-            Some(if is_outage_long { 0 } else { wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS) })
+            let last_waiver_ms = wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
+            Some(if is_outage_long(silence_ms, wait.quote_timeout_ms) { 0 } else { last_waiver_ms })
         } else if !wait.is_confirmed || wait.is_halted {
             None
         } else if wait.is_overloaded {

@@ -6,13 +6,13 @@ use vireo_protocol::Nullifier;
 use super::{Orders, order_state::Phase};
 use crate::{
     accounts::AccountIndex,
-    api::{EventKind, FailedOrder, Failure, get_max_lease_duration_ms},
+    api::{EventKind, FailedOrder, Failure},
     context::{Context, SyncAction},
+    copies::FinalFailure,
     failures::create_failed_order,
     finished::{Finished, Outcome},
     identity::compute_fingerprint,
     log::LogRecord,
-    replicas::FinalFailure,
 };
 
 impl Orders {
@@ -34,9 +34,19 @@ impl Orders {
             self.record_undated_failure(nullifier, failure);
         } else if is_new {
             self.record_failure(nullifier, failure);
-            self.orders[&nullifier].report_status(context, nullifier);
+            if self.orders[&nullifier].is_synced {
+                self.report_failure(context, nullifier);
+            } else {
+                // A successor may not know the order, and would send no final event.
+                context.log.run_after_sync(SyncAction::ReportProvisionalFailure(nullifier));
+            }
             self.date_failure(context, nullifier);
         }
+    }
+
+    /// Reports the provisional failure of an order, unless it has ended since.
+    pub fn report_failure(&self, context: &mut Context, nullifier: Nullifier) {
+        self.orders.get(&nullifier).into_iter().for_each(|order| order.report_status(context, nullifier));
     }
 
     /// Ends an order that has too little time for another attempt. A failure would cancel one that is still live.
@@ -57,8 +67,7 @@ impl Orders {
     /// have seen. An older disk holds a lease that may have ended long ago.
     fn date_failure(&mut self, context: &mut Context, nullifier: Nullifier) {
         let lifetime = self.orders[&nullifier].stored.lifetime;
-        let start_ms =
-            self.min_failure_time_ms.unwrap_or(0).saturating_sub(get_max_lease_duration_ms(&context.market));
+        let start_ms = self.max_start_time_ms.unwrap_or(0);
         let passed_ms = start_ms.max(context.complete.map_or(0, |complete| complete.ledger_time_ms));
         if lifetime.lease_end_ms <= passed_ms || lifetime.is_undated() {
             let lease_end_ms = lifetime.lease_end_ms.max(passed_ms + 1);
@@ -103,11 +112,9 @@ impl Orders {
 
     /// Finishes the failed orders whose leases have ended by `ledger_time_ms`, in the order of those ends.
     pub(super) fn finish_failed_orders(&mut self, context: &mut Context, ledger_time_ms: u64) {
-        let min_time_ms = *self.min_failure_time_ms.get_or_insert(
-            context.estimate_ledger_time_ms()
-                + get_max_lease_duration_ms(&context.market)
-                + RESTART_MARGIN_MS,
-        );
+        self.max_start_time_ms.get_or_insert(context.estimate_ledger_time_ms() + RESTART_MARGIN_MS);
+        // Another disk may hold a later lease of an order.
+        let min_time_ms = context.run.expect("the gateway has caught up").min_failure_time_ms;
         if std::mem::take(&mut self.has_undated_failures) {
             for nullifier in self.list_nullifiers(|order| order.stored.lifetime.is_undated()) {
                 let failure = self.orders[&nullifier].stored.failure.expect("the order has failed");
@@ -124,14 +131,13 @@ impl Orders {
         }
     }
 
-    /// Starts to replicate the failure of an order that no disk can trade any more.
+    /// Starts to copy the failure of an order that no disk can trade any more.
     pub(super) fn finish_order(&mut self, context: &mut Context, nullifier: Nullifier, failure: Failure) {
-        if self.orders.get(&nullifier).is_none_or(|order| matches!(order.progress.phase, Phase::Replicating))
-        {
+        if self.orders.get(&nullifier).is_none_or(|order| matches!(order.progress.phase, Phase::Copying)) {
             return;
         }
         self.update_order(context, nullifier, |progress, _| {
-            progress.phase = Phase::Replicating;
+            progress.phase = Phase::Copying;
             progress.release_notes()
         });
         let stored = &mut self.orders.get_mut(&nullifier).expect("the order is open").stored;
@@ -148,11 +154,11 @@ impl Orders {
     pub fn report_final_failure(&mut self, context: &mut Context, failure: FinalFailure) {
         let is_open = self.orders.contains_key(&failure.order.nullifier);
         // A disk that lacked this outcome has failed the order again.
-        if !is_open && context.finished.get(&failure.order.nullifier).is_some() {
+        if !is_open && context.history.get_finished(&failure.order.nullifier).is_some() {
             return;
         }
         let account = context.accounts.find_account(&failure.client);
-        context.log.append_change(LogRecord::FailureReplicated(failure.clone()));
+        context.log.append_change(LogRecord::FailureCopied(failure.clone()));
         let order = self.apply_final_failure(context, failure);
         match account {
             Some(account) if context.complete.is_some() => {
@@ -168,12 +174,12 @@ impl Orders {
         }
     }
 
-    /// Applies a [`LogRecord::FailureReplicated`], and returns its unconfirmed entry in the log of failures.
+    /// Applies a [`LogRecord::FailureCopied`], and returns its unconfirmed entry in the log of failures.
     pub fn apply_final_failure(&mut self, context: &mut Context, failure: FinalFailure) -> FailedOrder {
         let FinalFailure { client, order, fingerprint } = failure;
         self.remove_order(context, &order.nullifier);
         let finished = Finished { fingerprint: Some(fingerprint), outcome: Outcome::Failed(order.failure) };
-        context.finished.insert(&order.nullifier, finished);
-        context.failures.push_order(client, order)
+        context.history.insert_finished(&order.nullifier, finished, None);
+        context.failures.push_order(&mut context.history, client, order)
     }
 }

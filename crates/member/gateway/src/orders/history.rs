@@ -1,6 +1,6 @@
 //! What an order's earlier attempts have shown. A restart loses it, which only costs attempts.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use vireo_crypto::PublicKey;
 use vireo_market::timing::{ATTEMPT_MARGIN_MS, compute_time_budget_ms};
@@ -15,6 +15,9 @@ const MAX_INCOMPLETE_ATTEMPTS: u16 = 6;
 const MIN_INCOMPLETE_ATTEMPTS: u16 = 2;
 /// After this many attempts whose responses have expired, the order waits for no overdue dealer.
 const MAX_EXPIRED_ATTEMPTS: u16 = 2;
+/// The same for a dealer that holds the award. A false award can hold its notes for longer than `AWARD_TIMEOUT_MS`, and the
+/// further attempts suffice to leave out a dealer that ignores its awards.
+const MAX_EXPIRED_AWARDED_ATTEMPTS: u16 = MAX_EXPIRED_ATTEMPTS + MAX_FAILED_MATCHES as u16;
 
 /// The state of the gateway and of the order's lifetime, on which a transition depends.
 #[derive(Clone, Copy)]
@@ -30,7 +33,11 @@ pub(super) struct Conditions {
     /// Whether they have been recently, so that a correct dealer may still have a backlog of requests. One that has
     /// responded in time has none, so this excuses no unfunded award.
     pub was_overloaded: bool,
+    /// The same, unless a leader has delayed only its rounds and no poll. Only this excuses a missing response.
+    pub was_overload_confirmed: bool,
     pub is_halted: bool,
+    /// When the latest halt ended, or 0.
+    pub halt_end_ms: u64,
     /// See `BlockRate::is_ledger_delayed`.
     pub is_ledger_delayed: bool,
 }
@@ -57,7 +64,10 @@ impl FailedMatch {
     pub fn is_attributable(self, conditions: &Conditions) -> bool {
         match self {
             Self::Equivocation => true,
-            Self::IgnoredAward => !conditions.is_overloaded && !conditions.is_halted,
+            // The award's notes may wait for a block.
+            Self::IgnoredAward => {
+                !conditions.is_overloaded && !conditions.is_halted && !conditions.is_ledger_delayed
+            }
             // A gateway that has lost its log reuses notes whose trades a delayed ledger has yet to execute.
             Self::InputSpent => {
                 !conditions.was_overloaded && !conditions.is_halted && !conditions.is_ledger_delayed
@@ -65,20 +75,29 @@ impl FailedMatch {
             Self::QuoteExpired => false,
         }
     }
+
+    /// Returns whether late blocks, or a halt since the attempt's `sent_ms`, can have caused it.
+    pub fn is_explained_by_ledger(self, conditions: &Conditions, sent_ms: u64) -> bool {
+        let has_halted = conditions.is_halted || conditions.halt_end_ms > sent_ms;
+        (self == Self::QuoteExpired && conditions.is_ledger_delayed)
+            || (has_halted && !self.is_attributable(conditions))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct History {
     /// By dealer and attempt number, whether each failed match is attributable to its dealer.
     failed_matches: BTreeMap<(PublicKey, u16), bool>,
+    /// By dealer, the number and local expiry of the first netted attempt whose award it has ignored.
+    first_netted_awards: BTreeMap<PublicKey, (u16, u64)>,
     /// The length of `failed_matches` when the order readmitted the dealers that it had left out. It does so once.
     readmission_count: Option<usize>,
     /// The attempts that have waited for a dealer until their end.
     pub incomplete_count: u16,
     /// The attempts in which a response or the winning quote has expired.
     pub expired_count: u16,
-    /// Whether a quote has expired while blocks were late.
-    pub has_quote_expired_in_ledger_delay: bool,
+    /// Whether a match has failed for which `FailedMatch::is_explained_by_ledger` holds.
+    pub has_failed_match_in_ledger_delay: bool,
     pub invalid_count: u16,
     pub busy_count: u16,
     /// Whether no venue of a two-path attempt could rank all quotes, so that later attempts name only one.
@@ -96,12 +115,28 @@ impl History {
                 && conditions.is_deadline_near(MAX_FAILED_MATCHES))
     }
 
-    pub fn do_responses_expire(&self) -> bool {
-        self.expired_count >= MAX_EXPIRED_ATTEMPTS
+    /// Returns whether so many attempts have expired that the order waits for an overdue dealer no longer.
+    pub fn do_responses_expire(&self, is_awarded: bool, is_last_attempt: bool) -> bool {
+        let max_count =
+            if is_awarded && !is_last_attempt { MAX_EXPIRED_AWARDED_ATTEMPTS } else { MAX_EXPIRED_ATTEMPTS };
+        self.expired_count >= max_count
     }
 
     pub fn record_failed_match(&mut self, dealer: PublicKey, attempt_number: u16, is_attributable: bool) {
         *self.failed_matches.entry((dealer, attempt_number)).or_default() |= is_attributable;
+    }
+
+    /// Records that `dealer` has ignored the award of a netted attempt that is valid during `validity_ms`. Returns whether
+    /// that attempt overlaps an earlier such one, so that one funding of another order may have held the credit for both.
+    pub fn record_ignored_netted_award(
+        &mut self,
+        dealer: PublicKey,
+        attempt_number: u16,
+        validity_ms: Range<u64>,
+    ) -> bool {
+        let (first_number, first_expiry_ms) =
+            *self.first_netted_awards.entry(dealer).or_insert((attempt_number, validity_ms.end));
+        attempt_number != first_number && validity_ms.start < first_expiry_ms
     }
 
     /// Returns the number of the failed matches of `dealer`, and of those that are attributable to it.
@@ -113,7 +148,7 @@ impl History {
     fn is_left_out(&self, dealer: &PublicKey, conditions: &Conditions) -> bool {
         let (failure_count, attributable_count) = self.count_failed_matches(dealer);
         // A ledger's delay uses up the order's time, and would have delayed a rival's trade too.
-        let is_deadline_near = if attributable_count == 0 && self.has_quote_expired_in_ledger_delay {
+        let is_deadline_near = if self.has_failed_match_in_ledger_delay {
             conditions.remaining_ms < conditions.quote_timeout_ms + ATTEMPT_MARGIN_MS
         } else {
             conditions.is_deadline_near(0)
@@ -153,5 +188,29 @@ impl History {
             self.readmit_dealers(&[]);
         }
         if self.readmission_count == Some(self.failed_matches.len()) { dealers } else { Vec::new() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn attribute_no_ignored_award_while_the_ledger_is_delayed() {
+        let conditions = |is_ledger_delayed| Conditions {
+            now_ms: 0,
+            ledger_time_ms: 0,
+            quote_timeout_ms: 1_000,
+            remaining_ms: 30_000,
+            is_overloaded: false,
+            was_overloaded: false,
+            was_overload_confirmed: false,
+            is_halted: false,
+            halt_end_ms: 0,
+            is_ledger_delayed,
+        };
+
+        assert!(FailedMatch::IgnoredAward.is_attributable(&conditions(false)));
+        assert!(!FailedMatch::IgnoredAward.is_attributable(&conditions(true)));
     }
 }

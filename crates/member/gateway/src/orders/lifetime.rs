@@ -15,11 +15,11 @@ use vireo_protocol::{Header, Nullifier};
 
 use super::{Orders, block_rate::BlockRate, history::MAX_FAILED_MATCHES, order_state::Phase};
 use crate::{
-    api::{Failure, MAX_LIFETIME_MS, NewOrder},
+    api::{Failure, MAX_LIFETIME_MS, NewOrder, get_max_lease_duration_ms},
     clock::MAX_DRIFT_MS,
     context::{Context, SyncAction},
+    copies::EXCLUSIVE_DURATION_MS,
     log::{Lifetime, LogRecord, StoredOrder},
-    replicas::EXCLUSIVE_DURATION_MS,
 };
 
 const _: () = assert!(EXCLUSIVE_DURATION_MS + ATTEMPT_MARGIN_MS <= MAX_LEASE_MARGIN_MS);
@@ -126,19 +126,32 @@ impl AttemptBounds {
 }
 
 impl Orders {
-    /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too. Also
-    /// sets each unknown deadline, once a block from after the order's acceptance has arrived.
-    pub(super) fn renew_leases(&mut self, context: &mut Context) {
-        if std::mem::take(&mut context.replicas.failures.may_lack_failures) {
+    /// Expires the open orders if another process can have reported final failures whose copies are lost.
+    ///
+    /// A process reports none within a lease duration of ledger time after its start, and a halt stops that time. The
+    /// latest header can be old, so the check repeats until it shows which side of that bound the ledger is on.
+    fn check_lost_copies(&mut self, context: &mut Context) {
+        let Some(since_ms) = context.copies.failures.copies_lost_since_ms else { return };
+        let bound_ms = since_ms + get_max_lease_duration_ms(&context.market) - RESTART_MARGIN_MS;
+        if context.ledger.get_header().is_some_and(|header| header.ledger_time_ms >= bound_ms) {
             tracing::warn!(
                 "expiring the open orders, since another process may have reported their failures"
             );
             for nullifier in self.list_nullifiers(|order| order.stored.failure.is_none()) {
                 self.fail_order(context, nullifier, Failure::Expired);
             }
+        } else if self.block_rate.compute_max_ledger_time_ms(context.now_ms) >= bound_ms {
+            return;
         }
+        context.copies.failures.copies_lost_since_ms = None;
+    }
+
+    /// Renews the leases of the orders that have not failed, so that a waiting order survives a restart too. Also
+    /// sets each unknown deadline, once a block from after the order's acceptance has arrived.
+    pub(super) fn renew_leases(&mut self, context: &mut Context) {
+        self.check_lost_copies(context);
         let ledger_time_ms = context.estimate_ledger_time_ms();
-        if ledger_time_ms < self.next_renewal_ms || !context.replicas.failures.is_exclusive(context.now_ms) {
+        if ledger_time_ms < self.next_renewal_ms || !context.copies.failures.is_exclusive(context.now_ms) {
             return;
         }
         self.next_renewal_ms = ledger_time_ms + LEASE_RENEWAL_INTERVAL_MS;

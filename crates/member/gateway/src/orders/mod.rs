@@ -8,7 +8,11 @@ mod admission;
 mod attempt;
 mod block_rate;
 mod calls;
+mod continuation;
+mod credit;
 mod dealer_health;
+mod dealer_queues;
+mod dealer_windows;
 mod ending;
 mod exclusions;
 mod funding;
@@ -25,21 +29,25 @@ mod signing;
 mod terms;
 mod waivers;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use actions::{IndexKeys, log_exclusion};
 use admission::Admission;
 use block_rate::BlockRate;
 use dealer_health::DealerHealth;
+use dealer_queues::WindowSlot;
 use exclusions::DealerExclusions;
 use foldhash::HashMap;
 use lifetime::AttemptBounds;
 use order_state::{Phase, Progress};
 use signing::UnsignedAttempt;
 use terms::validate_hosted_order;
-pub use terms::{is_bond_corrected, validate_order};
-use vireo_crypto::Digest;
-use vireo_market::InstrumentId;
+pub use terms::{is_bond_corrected, resolve_date, validate_order};
+use vireo_crypto::{Digest, PublicKey};
+use vireo_market::{InstrumentId, timing::RESTART_MARGIN_MS};
 use vireo_protocol::{Header, Nullifier};
 
 use crate::{
@@ -47,7 +55,8 @@ use crate::{
     api::{EventKind, Failure, NewOrder, OrderState, OrderStatus},
     closed_orders::compute_nullifier,
     context::Context,
-    log::{AttemptInputs, StoredOrder},
+    credit::CreditHolder,
+    log::{AttemptDraft, AttemptInputs, StoredOrder},
     shares::Shares,
 };
 
@@ -58,6 +67,9 @@ struct OpenOrder {
     bounds: AttemptBounds,
     /// The limits that its next attempt signs.
     limits: Vec<u64>,
+    /// That of its current attempt, as the log has it.
+    draft: Option<Arc<AttemptDraft>>,
+    window_slot: WindowSlot,
     progress: Progress,
 }
 
@@ -72,6 +84,13 @@ impl OpenOrder {
             last_phase: (failure == Some(Failure::Expired)).then_some(self.progress.furthest_phase),
             ..OrderStatus::new(self.stored.order.order_id.clone(), nullifier, state)
         }
+    }
+
+    /// Returns the ledger time by which the attempts of an earlier process expire, which the log does not show.
+    fn compute_restored_expiry_ms(&self, context: &Context) -> u64 {
+        let latest_ms =
+            context.estimate_ledger_time_ms() + RESTART_MARGIN_MS + context.get_attempt_lifetime_ms();
+        self.stored.lifetime.lease_end_ms.min(latest_ms)
     }
 
     /// A crash can lose an unsynced order, whose repeated submission then gets another deadline.
@@ -92,7 +111,7 @@ impl OpenOrder {
 pub(crate) struct Orders {
     pub price_requests: prices::PriceRequests,
     /// No attempt starts meanwhile, since it would sign the limits of an earlier price publication.
-    pub may_have_outdated_prices: bool,
+    may_have_outdated_prices: bool,
     orders: BTreeMap<Nullifier, OpenOrder>,
     order_shares: Shares,
     /// The stored orders of accounts that the members file or the market does not list yet.
@@ -111,15 +130,16 @@ pub(crate) struct Orders {
     stop_times: BTreeSet<(u64, Nullifier)>,
     /// The order of each revocation that a quorum has yet to store, by the submission's digest.
     unstored_revocations: BTreeMap<Digest, Nullifier>,
-    /// Exactly the failed orders that are not [`Phase::Replicating`], by the ends of their leases.
+    /// Exactly the failed orders that are not [`Phase::Copying`], by the ends of their leases.
     failed_orders: BTreeSet<(u64, Nullifier)>,
     /// The height at which the gateway caught up, and whether the restored orders have resumed since.
     start_height: Option<u64>,
     has_resumed: bool,
     /// From the log, oldest first. Empty once the gateway has caught up.
     restored_inputs: Vec<AttemptInputs>,
-    /// No failure is final before this ledger time, since another disk may hold a later lease of the order.
-    min_failure_time_ms: Option<u64>,
+    restored_credit: BTreeMap<Nullifier, Vec<PublicKey>>,
+    /// No earlier process has seen a later ledger time. `None` until the gateway has caught up.
+    max_start_time_ms: Option<u64>,
     /// Whether any order may be undated.
     has_undated_failures: bool,
     /// The ledger time of the next scan for leases to renew.
@@ -155,7 +175,7 @@ impl Orders {
         for mut stored in std::mem::take(&mut self.unhosted_orders) {
             let is_known = context.accounts.find_account(&stored.client).is_some_and(|account| {
                 let nullifier = compute_nullifier(context, account, &stored.order.order_id);
-                self.orders.contains_key(&nullifier) || context.finished.get(&nullifier).is_some()
+                self.orders.contains_key(&nullifier) || context.history.get_finished(&nullifier).is_some()
             });
             if !is_known {
                 stored.failure.get_or_insert(Failure::Refused);
@@ -200,7 +220,9 @@ impl Orders {
         context: &mut Context,
         nullifier: &Nullifier,
     ) -> Option<(AccountIndex, StoredOrder)> {
-        let OpenOrder { account, stored, bounds, progress, .. } = self.orders.remove(nullifier)?;
+        let OpenOrder { account, stored, bounds, progress, window_slot, .. } =
+            self.orders.remove(nullifier)?;
+        window_slot.release(context.now_ms, &progress, &mut self.dealer_health.windows);
         self.update_indexes(account, *nullifier, IndexKeys::new(&progress), IndexKeys::default());
         for attempt in &progress.attempts {
             self.attempts.remove(&attempt.digest);
@@ -210,6 +232,7 @@ impl Orders {
                 .for_each(|path| context.venues.get_link(path.venue).remove_order(&attempt.digest));
         }
         context.accounts.update_allocator(account).release(Holder::Order(*nullifier));
+        context.credit.release_reservation(account, &CreditHolder::Order(*nullifier));
         self.order_shares.remove_item(account);
         self.stop_times.remove(&(bounds.stop_ms, *nullifier));
         self.failed_orders.remove(&(stored.lifetime.lease_end_ms, *nullifier));
@@ -219,6 +242,7 @@ impl Orders {
     /// Runs the due timers, and asks for notes for the queued orders that may start. None does if `are_receipts_late`.
     pub fn advance(&mut self, context: &mut Context, are_receipts_late: bool) {
         let now_ms = context.now_ms;
+        self.dealer_health.windows.advance(now_ms, context.market.quote_timeout_ms);
         self.expire_orders(context);
         self.exclusions.advance(now_ms).into_iter().for_each(log_exclusion);
         while let Some(&(_, nullifier)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
@@ -232,7 +256,9 @@ impl Orders {
                 actions
             });
         }
-        let Some(header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else { return };
+        let Some(&header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else {
+            return;
+        };
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
         if self.orders.len() == self.failed_orders.len() {
             self.admission.record_idle(now_ms);
@@ -246,10 +272,10 @@ impl Orders {
                 matches!(order.progress.phase, Phase::Restored)
                     && order.stored.lifetime.get_deadline_ms().is_some()
             }) {
-                order.bounds = order.stored.lifetime.resume(context, header);
+                order.bounds = order.stored.lifetime.resume(context, &header);
             }
         } else if !self.has_resumed && Some(header.height) > self.start_height {
-            self.resume_orders(context, header);
+            self.resume_orders(context, &header);
         }
         self.renew_leases(context);
         let is_blocked =
@@ -262,7 +288,10 @@ impl Orders {
             !is_blocked && context.configuration.is_venue_active(*venue) && context.venues.has_credit(*venue)
         });
         for nullifier in self.admission.take_orders(now_ms, venues) {
-            self.admit_order(context, nullifier);
+            self.route_order(context, nullifier, None);
+        }
+        if !is_blocked && !self.admission.is_stalled(now_ms) {
+            self.release_queued_orders(context);
         }
     }
 
@@ -341,11 +370,20 @@ impl Orders {
     }
 
     fn insert_order(&mut self, account: AccountIndex, nullifier: Nullifier, stored: StoredOrder) {
-        let (is_synced, bounds, limits) = Default::default();
+        let (is_synced, bounds, limits, draft, window_slot) = Default::default();
         self.order_shares.add_item(account);
         self.orders.insert(
             nullifier,
-            OpenOrder { account, stored, is_synced, bounds, limits, progress: Progress::new() },
+            OpenOrder {
+                account,
+                stored,
+                is_synced,
+                bounds,
+                limits,
+                draft,
+                window_slot,
+                progress: Progress::new(),
+            },
         );
     }
 
@@ -358,15 +396,28 @@ impl Orders {
         self.admission.push_order(nullifier);
     }
 
-    fn resume_orders(&mut self, context: &Context, header: &Header) {
+    pub fn set_prices_outdated(&mut self, context: &Context, may_be_outdated: bool) {
+        let was_outdated = std::mem::replace(&mut self.may_have_outdated_prices, may_be_outdated);
+        if was_outdated && !may_be_outdated && is_prompt_takeover(context) {
+            // Only the check of the prices has held the orders back.
+            self.admission.record_idle(context.now_ms);
+        }
+    }
+
+    fn resume_orders(&mut self, context: &mut Context, header: &Header) {
         self.has_resumed = true;
         let mut nullifiers = self.list_nullifiers(|order| matches!(order.progress.phase, Phase::Restored));
         nullifiers.sort_by_cached_key(|nullifier| self.orders[nullifier].stored.lifetime.wall_deadline_ms);
         for nullifier in nullifiers {
             let bounds = self.orders[&nullifier].stored.lifetime.resume(context, header);
-            self.queue_order(nullifier, bounds);
-            self.admission.require_credits(context.now_ms);
+            if !self.continue_attempt(context, nullifier, bounds) {
+                self.queue_order(nullifier, bounds);
+            }
+            if !is_prompt_takeover(context) {
+                self.admission.require_credits(context.now_ms);
+            }
         }
+        self.spawn_signing_jobs(context);
     }
 
     fn postpone_order(&mut self, context: &mut Context, nullifier: Nullifier, delay_ms: u64) {
@@ -374,4 +425,10 @@ impl Orders {
             progress.postpone(inputs.conditions.now_ms, delay_ms)
         });
     }
+}
+
+/// Such a takeover leaves only the load that the network was already handling. Credits would start from two for each
+/// venue, and so delay and refuse a busy client's orders for seconds.
+fn is_prompt_takeover(context: &Context) -> bool {
+    context.is_takeover && context.now_ms < admission::STALL_TIMEOUT_MS
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use vireo_market::timing::{MAX_YIELD_DELAY_MS, RESTART_MARGIN_MS};
+use vireo_market::timing::MAX_YIELD_DELAY_MS;
 use vireo_protocol::{AssetId, Nullifier, list_input_assets};
 use vireo_wallet::{GroupId, Need};
 
@@ -34,6 +34,10 @@ impl Orders {
         if order.bounds.compute_expiry_ms(context).is_none() {
             return self.await_last_attempt(context, nullifier);
         }
+        if order.stored.order.mode.is_netted() {
+            self.orders.entry(nullifier).and_modify(|order| order.limits = limits);
+            return self.admit_netted_order(context, nullifier);
+        }
         let (account, needs) = (order.account, compute_needs(&context.market, &order.stored.order, &limits));
         let has_inputs = !order.progress.inputs.is_empty();
         self.orders.entry(nullifier).and_modify(|order| order.limits = limits);
@@ -56,6 +60,9 @@ impl Orders {
     /// Logs `inputs`, which the attempt's own sync makes durable, and starts the attempt.
     pub fn handle_grant(&mut self, context: &mut Context, nullifier: Nullifier, inputs: Vec<GroupId>) {
         let Some(order) = self.orders.get_mut(&nullifier) else { return };
+        if let Phase::Reserving { requested_ms } = order.progress.phase {
+            context.metrics.note_latency.record_interval(requested_ms, context.now_ms);
+        }
         context.log.append_change(LogRecord::InputsGranted((nullifier, inputs.clone())));
         order.progress.inputs = inputs;
         self.start_attempt(context, nullifier);
@@ -97,9 +104,7 @@ impl Orders {
             let Some(order) = self.orders.get(&nullifier).filter(|_| visited_orders.insert(nullifier)) else {
                 continue;
             };
-            // The log does not show when the attempts expire.
-            let expiry_ms = (order.stored.lifetime.lease_end_ms)
-                .min(ledger_time_ms + RESTART_MARGIN_MS + context.get_attempt_lifetime_ms());
+            let expiry_ms = order.compute_restored_expiry_ms(context);
             if expiry_ms > ledger_time_ms && !inputs.is_empty() {
                 self.update_order(context, nullifier, |progress, _| {
                     progress.restore_inputs(inputs, expiry_ms);

@@ -2,14 +2,17 @@
 //!
 //! ```text
 //! Restored ─▶ Queued ─▶ Reserving ─▶ Signing ─▶ Auctioning ─▶ traded
+//! Restored ──takeover──▶ Signing, of the same attempt
 //! Auctioning ──refusal, expiry──▶ Delayed ─▶ Queued ─▶ Signing, on the same notes
 //! Auctioning ──five no-trade results──▶ Unmatched ─▶ Failed
 //! any ──another holder needs its notes──▶ Yielding ─▶ Delayed
-//! any ──cancellation, deadline──▶ Cancelling ─▶ Failed ─▶ Replicating
+//! any ──cancellation, deadline──▶ Cancelling ─▶ Failed ─▶ Copying
 //! ```
 //!
 //! All live attempts of an order spend the same notes, and the order holds those until none is live. So no match of it is
 //! refused for its notes, and one payment of them to their own account revokes all its attempts.
+//!
+//! A netted order holds credit in place of notes, in the same phases. It has no revocation.
 
 use std::sync::Arc;
 
@@ -94,20 +97,24 @@ pub(super) enum Phase {
     /// Waits for the end of its lease.
     Failed,
     /// Waits for a quorum of settlement nodes to store its failure.
-    Replicating,
+    Copying,
 }
 
 pub(super) enum Action {
     /// Puts the order into the queue of `Admission`.
     Enqueue,
     Fail(Failure),
-    ReleaseNotes {
+    /// Ends the order's reservation, or its request for one.
+    Release {
         had_notes: bool,
+        had_credit: bool,
     },
     /// Pays the order's notes to their own account, with this expiry on ledger time.
     Revoke(u64),
     /// Starts to route the venues' reports of the attempt to its order, and sends it.
     Submit(Digest, Arc<Order>),
+    /// An earlier process may have sent the attempt to the venue. Its quote timeout ends at this time.
+    MarkContinued(Digest, VenueId, u64),
     /// Ends the routing of that attempt's reports.
     Forget(Digest),
     /// Stops sending the attempt to the venue.
@@ -161,6 +168,8 @@ pub(super) struct Progress {
     pub phase: Phase,
     /// The notes that the order holds.
     pub inputs: Vec<GroupId>,
+    /// The dealers against which a netted order holds credit.
+    pub credit_dealers: Vec<PublicKey>,
     /// Those that have been sent on `inputs` and have not expired, oldest first.
     pub attempts: Vec<Attempt>,
     /// The ledger time until which an attempt of an earlier process can spend `inputs`.
@@ -174,6 +183,7 @@ impl Progress {
         Self {
             phase: Phase::Restored,
             inputs: Vec::new(),
+            credit_dealers: Vec::new(),
             attempts: Vec::new(),
             restored_expiry_ms: None,
             furthest_phase: OrderPhase::Queued,
@@ -183,6 +193,29 @@ impl Progress {
 
     pub fn find_current_attempt(&self) -> Option<&Attempt> {
         self.attempts.last().filter(|_| matches!(self.phase, Phase::Auctioning { .. }))
+    }
+
+    /// Returns whether the current attempt is being signed, or has been sent and has no match.
+    pub fn is_auction_open(&self) -> bool {
+        matches!(self.phase, Phase::Signing(_))
+            || self.find_current_attempt().is_some_and(|attempt| attempt.matched.is_none())
+    }
+
+    /// Returns whether the current attempt has a match or a no-trade result, for which `dealer` was not waived.
+    pub fn has_response(&self, dealer: &PublicKey) -> bool {
+        matches!(self.phase, Phase::Auctioning { .. } | Phase::Unmatched { .. })
+            && !self.is_auction_open()
+            && (self.attempts.last()).is_some_and(|attempt| {
+                attempt.order.terms.get_dealer_mask(dealer) & !attempt.reports.waived_dealers != 0
+            })
+    }
+
+    /// Returns whether a takeover should continue the latest signed attempt, if there is one.
+    pub fn may_continue_attempt(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Restored | Phase::Signing(_) | Phase::Auctioning { .. } | Phase::Unmatched { .. }
+        )
     }
 
     /// Returns the ledger time until which some attempt can trade.
@@ -257,14 +290,18 @@ impl Progress {
         let is_synced = signing.is_synced;
         let Some((digest, order)) = signing.signed.take_if(|_| is_synced) else { return Vec::new() };
         let attempt = Attempt::new(conditions, digest, order, signing.plan);
-        let action = Action::Submit(digest, attempt.order.clone());
+        let mut actions = vec![Action::Submit(digest, attempt.order.clone())];
+        let continued_paths = attempt.paths.iter().filter(|_| attempt.plan.age_ms > 0);
+        actions.extend(
+            continued_paths.map(|path| Action::MarkContinued(digest, path.venue, attempt.timeout_ms)),
+        );
         self.phase = Phase::Auctioning {
             check_ms: Some(conditions.now_ms + CREDIT_TIMEOUT_MS),
             review_ms: attempt.find_early_probe_ms(),
         };
         self.furthest_phase = self.furthest_phase.max(OrderPhase::Auctioning);
         self.attempts.push(attempt);
-        vec![action]
+        actions
     }
 
     /// Queues an order whose attempt cannot start, after `delay_ms`. It keeps its notes only for a live attempt.
@@ -298,7 +335,7 @@ impl Progress {
         get_link_status: impl Fn(&Digest, VenueId) -> LinkStatus,
     ) -> Vec<Action> {
         let (mut withdrawal, mut actions) = match self.phase {
-            Phase::Failed | Phase::Replicating => return Vec::new(),
+            Phase::Failed | Phase::Copying => return Vec::new(),
             Phase::Yielding { withdrawal, .. } | Phase::Cancelling(withdrawal) => (withdrawal, Vec::new()),
             _ => self.withdraw_attempts(now_ms, get_link_status),
         };
@@ -342,7 +379,10 @@ impl Progress {
         }
         let min_expiry_ms =
             if conditions.is_halted { 0 } else { conditions.ledger_time_ms + MIN_REVOCATION_MS };
-        match self.find_live_expiry_ms().filter(|expiry_ms| *expiry_ms > min_expiry_ms) {
+        match self
+            .find_live_expiry_ms()
+            .filter(|expiry_ms| *expiry_ms > min_expiry_ms && !self.inputs.is_empty())
+        {
             Some(expiry_ms) => {
                 self.set_revocation(Revocation::Submitted(expiry_ms));
                 vec![Action::Revoke(expiry_ms)]
@@ -409,12 +449,13 @@ impl Progress {
         }
     }
 
-    /// Drops the order's notes or its request for them, and its attempts, none of which can trade any more.
+    /// Drops the order's notes or credit, or its request for them, and its attempts, none of which can trade any more.
     pub fn release_notes(&mut self) -> Vec<Action> {
         self.restored_expiry_ms = None;
         let (attempts, had_notes) =
             (std::mem::take(&mut self.attempts), !std::mem::take(&mut self.inputs).is_empty());
-        attempts.iter().flat_map(forget_attempt).chain([Action::ReleaseNotes { had_notes }]).collect()
+        let had_credit = !std::mem::take(&mut self.credit_dealers).is_empty();
+        attempts.iter().flat_map(forget_attempt).chain([Action::Release { had_notes, had_credit }]).collect()
     }
 
     /// Ends a withdrawal if no attempt is live, and no revocation can still spend the notes.

@@ -99,7 +99,7 @@ impl Progress {
                 let expired_winner = attempt.reports.expiries.find_dealers(DECISION_WEAK_QUORUM) & winner;
                 // No backup can award an expired quote, so only successive leaders can confirm that a dealer ignores those.
                 let is_ignored = is_decisive
-                    && winner != 0
+                    && winner != attempt.reports.find_curtailed_awards(winner)
                     && health.record_expired_award(conditions.now_ms, sender.member, *dealer);
                 if expired_winner != 0 {
                     // A dealer sends every venue the same quote.
@@ -120,7 +120,7 @@ impl Progress {
         };
         if let Some(outcome) = outcome.filter(|_| self.is_current_attempt(index)) {
             for venue in venues {
-                actions.extend(self.attempts[index].end_path(conditions, venue, outcome.clone()));
+                actions.extend(self.attempts[index].end_path(conditions, health, venue, outcome.clone()));
             }
             actions.extend(self.conclude_attempt(conditions, health));
         }
@@ -153,7 +153,7 @@ impl Progress {
             actions.push(Action::SuspendMember(DecisionNode { venue, index }));
         }
         attempt.get_path(venue).outcome = None;
-        actions.extend(attempt.end_path(conditions, venue, Outcome::Unmatched(result)));
+        actions.extend(attempt.end_path(conditions, health, venue, Outcome::Unmatched(result)));
         actions.extend(self.conclude_attempt(conditions, health));
         actions
     }
@@ -246,10 +246,10 @@ impl Progress {
                 attempt.get_path(venue).is_closed = true;
                 actions.push(Action::RecordBusy(venue, CREDIT_TIMEOUT_MS));
                 let outcome = Outcome::Busy(DecisionNode { venue, index: link.leader });
-                actions.extend(attempt.end_path(conditions, venue, outcome));
+                actions.extend(attempt.end_path(conditions, health, venue, outcome));
             } else if check_ms.is_none() || (now_ms >= end_ms && !link.has_quorum) {
                 actions.push(Action::RecordVenueHealth { venue, is_healthy: false });
-                actions.extend(attempt.end_path(conditions, venue, Outcome::Unresponsive));
+                actions.extend(attempt.end_path(conditions, health, venue, Outcome::Unresponsive));
             }
         }
         actions.extend(self.conclude_attempt(conditions, health));
@@ -283,16 +283,27 @@ impl Progress {
         dealers: DealerMask,
         cause: FailedMatch,
     ) -> Vec<Action> {
-        let (Attempt { order, reports, .. }, mut actions) = (&mut self.attempts[index], Vec::new());
-        let is_attributable = cause.is_attributable(conditions);
+        let Attempt { order, reports, sent_ms, local_expiry_ms, .. } = &mut self.attempts[index];
+        let (authorization, mut actions) = (order.get_authorization(), Vec::new());
+        let attributable_dealers = match cause {
+            _ if !cause.is_attributable(conditions) => 0,
+            FailedMatch::IgnoredAward => dealers & !reports.find_curtailed_awards(dealers),
+            _ => dealers,
+        };
         for &dealer in order.terms.list_dealers(dealers & !reports.counted_dealers) {
-            self.history.record_failed_match(dealer, order.get_authorization().attempt, is_attributable);
-            self.history.has_quote_expired_in_ledger_delay |=
-                cause == FailedMatch::QuoteExpired && conditions.is_ledger_delayed;
+            let mut is_attributable = order.terms.get_dealer_mask(&dealer) & attributable_dealers != 0;
+            if is_attributable && cause == FailedMatch::IgnoredAward && authorization.is_netted {
+                let validity_ms = *sent_ms..*local_expiry_ms;
+                is_attributable =
+                    !self.history.record_ignored_netted_award(dealer, authorization.attempt, validity_ms);
+            }
+            self.history.record_failed_match(dealer, authorization.attempt, is_attributable);
+            self.history.has_failed_match_in_ledger_delay |=
+                cause.is_explained_by_ledger(conditions, *sent_ms);
             let is_repeated = self.history.count_failed_matches(&dealer).1 > 1;
             actions.extend(is_attributable.then_some(Action::CountFailedMatch { dealer, is_repeated }));
         }
-        reports.counted_dealers |= if is_attributable { dealers } else { 0 };
+        reports.counted_dealers |= attributable_dealers;
         actions
     }
 
@@ -312,10 +323,10 @@ impl Progress {
     ) -> Vec<Action> {
         let Attempt { order, reports, .. } = &self.attempts[index];
         let is_running = |mask: &DealerMask| {
-            order
-                .terms
-                .list_dealers(*mask)
-                .all(|dealer| health.find_silence_ms(conditions.now_ms, dealer).is_none())
+            order.terms.list_dealers(*mask).all(|dealer| {
+                health.find_silence_ms(conditions.now_ms, dealer).is_none()
+                    && !health.windows.has_backlog(dealer)
+            })
         };
         let dealers =
             split_mask(reports.unfunded_awards.find_dealers(DECISION_QUORUM)).filter(is_running).sum();
@@ -384,12 +395,23 @@ impl Progress {
 }
 
 impl Attempt {
-    fn end_path(&mut self, conditions: &Conditions, venue: VenueId, outcome: Outcome) -> Vec<Action> {
+    fn end_path(
+        &mut self,
+        conditions: &Conditions,
+        health: &DealerHealth,
+        venue: VenueId,
+        outcome: Outcome,
+    ) -> Vec<Action> {
         let (digest, (awaited_dealers, _)) =
             (self.digest, self.reports.find_awaited_dealers(conditions.now_ms));
         let is_explained = conditions.is_overloaded
             || conditions.is_halted
-            || awaited_dealers & self.reports.confirmed_dealers != 0;
+            || awaited_dealers & self.reports.confirmed_dealers != 0
+            || self
+                .order
+                .terms
+                .list_dealers(awaited_dealers)
+                .any(|dealer| health.windows.is_congested(dealer));
         let is_suspected = !is_explained && matches!(outcome, Outcome::Expired | Outcome::Incomplete);
         let path = self.get_path(venue);
         if path.outcome.is_some() {

@@ -149,20 +149,25 @@ impl OwnRequest {
             settlement_date: market.settlement_date,
             deadline_ms: 0,
         };
-        let dealers = list_open_dealers(market, &context.accounts[account].keys.get_account(), &order)
-            .filter_map(|account| {
-                Some((
-                    market.get_member_by_account(&account)?.id.clone(),
-                    AskedDealer {
-                        account,
-                        answer: None,
-                        pending_until_ms: None,
-                        timeout_ms: 0,
-                        local_expiry_ms: 0,
-                    },
-                ))
-            })
-            .collect();
+        let dealers = list_open_dealers(
+            &context.configuration,
+            market,
+            &context.accounts[account].keys.get_account(),
+            &order,
+        )
+        .filter_map(|account| {
+            Some((
+                market.get_member_by_account(&account)?.id.clone(),
+                AskedDealer {
+                    account,
+                    answer: None,
+                    pending_until_ms: None,
+                    timeout_ms: 0,
+                    local_expiry_ms: 0,
+                },
+            ))
+        })
+        .collect();
         Self {
             order,
             request,
@@ -389,6 +394,9 @@ impl Orders {
         if !self.price_requests.requests.contains_key(&key) {
             if order.lines.iter().any(|line| line.limit_price.is_some()) {
                 return Err(create_argument_error("a price request takes no limit_price"));
+            }
+            if order.mode.is_netted() {
+                return Err(create_argument_error("a price request cannot be netted"));
             }
             let limited_order = add_placeholder_limits(order.clone());
             if self.check_order(context, account, &limited_order)?

@@ -61,6 +61,7 @@ impl Orders {
         reports: Vec<OverdueReport>,
     ) {
         for report in reports {
+            context.venues.get_link(sender.venue).record_wait(sender.index, &report.order_digest);
             self.update_attempt(context, sender, &report.order_digest, |progress, inputs, source| {
                 progress.handle_overdue(&inputs.conditions, inputs.health, source, report)
             });
@@ -217,11 +218,14 @@ impl Orders {
     /// Ends the attempts that have expired unused, and finishes the failed orders whose leases have ended.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         self.reserve_restored_inputs(context);
+        self.reserve_restored_credit(context);
         let due_timers = self.ledger_timers.iter().take_while(|(due_ms, _)| *due_ms <= ledger_time_ms);
         for nullifier in Vec::from_iter(due_timers.map(|(_, nullifier)| *nullifier)) {
-            let allocator = &context.accounts[self.orders[&nullifier].account].get_funds().allocator;
+            let order = &self.orders[&nullifier];
+            let allocator = &context.accounts[order.account].get_funds().allocator;
             let (holds_notes, header) = (
-                allocator.get_state(Holder::Order(nullifier)).is_some(),
+                order.stored.order.mode.is_netted()
+                    || allocator.get_state(Holder::Order(nullifier)).is_some(),
                 context.ledger.get_header().copied(),
             );
             self.update_order(context, nullifier, |progress, inputs| {

@@ -1,7 +1,10 @@
 //! Validates an order against the market.
 
 use vireo_crypto::PublicKey;
-use vireo_market::{Instrument, InstrumentId, MAX_AMOUNT, MAX_REFERENCE_BYTES, Market, MemberId, MemberRole};
+use vireo_market::{
+    Date, Instrument, InstrumentId, MAX_AMOUNT, MAX_COLLAR_DAYS, MAX_REFERENCE_BYTES, Market, MemberId,
+    MemberRole,
+};
 use vireo_protocol::{
     Configuration, check_count,
     limits::{MAX_LINES_PER_ORDER, MAX_QUOTES_PER_ORDER, MAX_VENUES_PER_ORDER},
@@ -12,13 +15,15 @@ use crate::{
     accounts::{Account, AccountIndex},
     api::{
         ApiError, DealerLimits, ErrorCode, MAX_LIFETIME_MS, MIN_LIFETIME_MARGIN_MS, NewOrder, NewOrderLine,
+        OrderMode,
     },
     context::{Context, check_id, create_argument_error},
     venue_lists::check_path_count,
 };
 
-/// Returns the accounts of the dealers that `order` of `client` names and that are not suspended.
+/// Returns the accounts of the dealers that `order` of `client` names and that are neither suspended nor frozen.
 pub(super) fn list_open_dealers(
+    configuration: &Configuration,
     market: &Market,
     client: &PublicKey,
     order: &NewOrder,
@@ -29,7 +34,7 @@ pub(super) fn list_open_dealers(
     dealers
         .filter(|dealer| !dealer.is_suspended)
         .map(|dealer| dealer.address.account)
-        .filter(move |account| account != client)
+        .filter(move |account| account != client && !configuration.get_accounts().is_frozen(account))
 }
 
 /// Returns whether the bond `id` has another coupon rate or maturity date in `market` than in `previous_listing`.
@@ -38,6 +43,24 @@ pub fn is_bond_corrected(previous_listing: Option<&Instrument>, market: &Market,
         listing?.get_bond_terms().map(|bond| (bond.coupon_percent, bond.maturity_date))
     };
     find_terms(previous_listing) != find_terms(market.get_instrument(id))
+}
+
+/// Returns the date for which an attempt at `order` would now trade. It ignores lines in unlisted instruments.
+pub fn resolve_date(market: &Market, order: &NewOrder) -> Result<Date, ApiError> {
+    let expected = market.settlement_date;
+    match (order.mode, order.settlement_date) {
+        (OrderMode::Netted(tenor), date) => {
+            let instruments = order.lines.iter().filter_map(|line| market.get_instrument(&line.instrument));
+            market
+                .resolve_value_date(&Vec::from_iter(instruments), tenor, date)
+                .map_err(create_argument_error)
+        }
+        (_, Some(date)) if date != expected => {
+            let hint = if date > expected { "; only a netted order can state a later date" } else { "" };
+            Err(create_argument_error(format!("settlement_date is {date}, expected {expected}{hint}")))
+        }
+        _ => Ok(expected),
+    }
 }
 
 /// Returns the limit that each line of `order` signs, if the order is valid for a hosted account.
@@ -68,10 +91,14 @@ pub fn validate_order(
     }
     let client = (market.get_member(client).filter(|member| !member.is_suspended))
         .ok_or_else(|| ApiError::new(ErrorCode::Refused, "the member is suspended"))?;
-    if let Some(date) = order.settlement_date.filter(|date| *date != market.settlement_date) {
-        let expected = market.settlement_date;
-        return Err(create_argument_error(format!("settlement_date is {date}, expected {expected}")));
+    if configuration.get_accounts().is_frozen(&client.address.account) {
+        return Err(ApiError::new(ErrorCode::Refused, "the member is frozen"));
     }
+    if order.mode.is_netted() && !configuration.get_rules().allows_netting() {
+        let message = "the network takes no netted order until its operators adopt ledger rules 3";
+        return Err(ApiError::new(ErrorCode::Refused, message));
+    }
+    let date = resolve_date(market, order)?;
     let min_lifetime_ms = market.quote_timeout_ms + MIN_LIFETIME_MARGIN_MS;
     if let Some(lifetime_ms) =
         order.lifetime_ms.filter(|value| !(min_lifetime_ms..=MAX_LIFETIME_MS).contains(value))
@@ -98,22 +125,28 @@ pub fn validate_order(
             )));
         }
     }
-    match list_open_dealers(market, &client.address.account, order).count() {
-        0 => return Err(ApiError::new(ErrorCode::Refused, "every dealer of the order is suspended")),
-        count => check_count("dealers", count, 1, MAX_QUOTES_PER_ORDER).map_err(create_argument_error)?,
+    match list_open_dealers(configuration, market, &client.address.account, order).count() {
+        0 => {
+            return Err(ApiError::new(
+                ErrorCode::Refused,
+                "every dealer of the order is suspended or frozen",
+            ));
+        }
+        count => check_count("dealers", count, 1, configuration.get_rules().get_max_quote_count())
+            .map_err(create_argument_error)?,
     }
     for (line, line_number) in order.lines.iter().zip(1..) {
-        validate_line(market, line, order.lines.len())
+        validate_line(market, line, order.lines.len(), date)
             .map_err(|message| create_argument_error(format!("line {line_number}: {message}")))?;
     }
     validate_currency_values(market, order)?;
     compute_limits(market, controls, order)
 }
 
-fn validate_line(market: &Market, line: &NewOrderLine, line_count: usize) -> Result<(), String> {
+fn validate_line(market: &Market, line: &NewOrderLine, line_count: usize, date: Date) -> Result<(), String> {
     let instrument = (market.get_instrument(&line.instrument))
         .ok_or_else(|| format!("instrument {} is not listed", line.instrument))?;
-    market.check_tradable(instrument, market.settlement_date).map_err(|error| error.to_string())?;
+    market.check_tradable(instrument, date).map_err(|error| error.to_string())?;
     if !(1..=MAX_AMOUNT).contains(&line.quantity) {
         return Err(format!("quantity must be from 1 to {MAX_AMOUNT} minor units"));
     }
@@ -122,7 +155,12 @@ fn validate_line(market: &Market, line: &NewOrderLine, line_count: usize) -> Res
     if line.limit_price == Some(0) {
         return Err("limit_price must be positive".to_owned());
     }
-    let accrued = instrument.compute_accrued(line.quantity, market.settlement_date);
+    if line.limit_price.is_none() && market.settlement_date.count_days_until(date) > MAX_COLLAR_DAYS {
+        return Err(format!(
+            "settlement_date {date} is more than {MAX_COLLAR_DAYS} days away, so the line needs a limit_price"
+        ));
+    }
+    let accrued = instrument.compute_accrued(line.quantity, date);
     accrued.map(drop).map_err(|error| format!("accrued interest: {error}"))
 }
 

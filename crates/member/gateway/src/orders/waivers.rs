@@ -37,13 +37,20 @@ impl Progress {
         &mut self,
         conditions: &Conditions,
         health: &mut DealerHealth,
-        (index, Sender { member, is_assigned, .. }): (usize, Sender),
+        (index, Sender { member, coordinator, is_assigned }): (usize, Sender),
         report: OverdueReport,
     ) -> Vec<Action> {
-        let (Attempt { order, reports, .. }, now_ms) = (&mut self.attempts[index], conditions.now_ms);
+        let (Attempt { order, reports, timeout_ms, .. }, now_ms) =
+            (&mut self.attempts[index], conditions.now_ms);
+        if coordinator == Some(member.index) {
+            reports.add_coordinator_report(&report, now_ms >= *timeout_ms + REPORT_DELAY_MS);
+        }
         let mut is_any_confirmed = false;
         for &dealer in order.terms.list_dealers(report.dealers) {
             is_any_confirmed |= health.record_overdue(now_ms, member, dealer);
+            if is_assigned {
+                health.windows.record_overdue(now_ms, dealer);
+            }
         }
         reports.overdue.add_report(member, report.dealers);
         if report.is_awarded {
@@ -82,8 +89,10 @@ impl Progress {
                 || reports
                     .first_report_ms
                     .is_some_and(|time_ms| time_ms + WAIT_REVIEW_INTERVAL_MS <= now_ms));
+        // A probe sends each request and award seven times, so a congested dealer gets only the periodic ones.
+        let may_probe_freely = !order.terms.dealers.iter().any(|dealer| health.windows.is_congested(dealer));
         let (earlier_waiver, mut is_probed) =
-            (reports.waived_dealers, is_early_probe_due && plan.needs_early_probe);
+            (reports.waived_dealers, is_early_probe_due && plan.needs_early_probe && may_probe_freely);
         let mut next_review_ms = now_ms + WAIT_REVIEW_INTERVAL_MS;
         for dealer in order.terms.list_dealers(!earlier_waiver) {
             let mask = order.terms.get_dealer_mask(dealer);
@@ -97,7 +106,7 @@ impl Progress {
             if is_late || reports.overdue.find_dealers(DECISION_QUORUM) & mask != 0 {
                 reports.confirmed_dealers |= mask;
             }
-            let is_awarded = awarded_dealers & mask != 0;
+            let (is_awarded, has_backlog) = (awarded_dealers & mask != 0, health.windows.has_backlog(dealer));
             let wait = Wait {
                 quote_timeout_ms: conditions.quote_timeout_ms,
                 timeout_ms,
@@ -107,9 +116,10 @@ impl Progress {
                     & mask
                     & !reports.unfunded_awards.find_dealers(DECISION_QUORUM)
                     != 0,
-                do_responses_expire: self.history.do_responses_expire(),
+                do_responses_expire: self.history.do_responses_expire(is_awarded, plan.is_last),
                 is_last_attempt: plan.is_last,
-                is_overloaded: if is_awarded { conditions.is_overloaded } else { conditions.was_overloaded },
+                is_overloaded: has_backlog
+                    || if is_awarded { conditions.is_overloaded } else { conditions.was_overload_confirmed },
                 is_awarded,
                 // A correct member has seen the award, whose notes may be waiting for the ledger.
                 is_halted: conditions.is_halted
@@ -124,7 +134,8 @@ impl Progress {
                 Some(waiver_ms) if waiver_ms <= now_ms => reports.waived_dealers |= mask,
                 waiver_ms => {
                     next_review_ms = next_review_ms.min(waiver_ms.unwrap_or(u64::MAX));
-                    let needs_own_probe = wait.is_award_unconfirmed && !conditions.is_overloaded;
+                    let needs_own_probe =
+                        wait.is_award_unconfirmed && !conditions.is_overloaded && may_probe_freely;
                     is_probed |= (is_probe_due || is_early_probe_due)
                         && (needs_own_probe || health.start_probe(now_ms, *dealer));
                 }

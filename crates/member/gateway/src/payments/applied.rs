@@ -2,16 +2,37 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_protocol::{BondChange, Event, Memo, Nullifier, PaymentEffects, PaymentKind, Receipt};
 use vireo_prover::{PaymentTerms, Remittance};
 
-use super::{index::SentPayment, operation::Purpose};
+use super::operation::Purpose;
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, PaymentItem, PaymentPurpose, PaymentUpdate, Reply, find_sequence},
     context::Context,
     finished::{Fingerprint, Finished, Outcome},
+    history::{History, Section},
 };
+
+/// A payment or a bond withdrawal that a hosted account has made.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SentPayment {
+    /// The position of its event in the sender's stream.
+    pub sequence: u64,
+    /// By how much the sender's notes fell. It stands in for a memo of release 0.1, which the sender cannot open.
+    pub debit: Option<u64>,
+}
+
+impl History {
+    fn get_payment(&self, nullifier: &Nullifier) -> Option<SentPayment> {
+        self.get_row(Section::Payments, nullifier)
+    }
+
+    pub(super) fn insert_payment(&mut self, nullifier: &Nullifier, payment: SentPayment) {
+        self.recent.insert_row(Section::Payments, nullifier, &payment);
+    }
+}
 
 /// What a call asks for under an id.
 #[derive(Clone, PartialEq, Eq)]
@@ -38,17 +59,17 @@ pub(super) fn index_payment(
 ) {
     let payout = &effects.payouts[0];
     if is_split(effects) && payout.memo.0.len() == Memo::get_payout_length(payout.outputs.len()) {
-        // A split without a remittance is almost always a pool's, and those are too many to keep.
+        // A split without a remittance is almost always a pool's, and those are many, so it gets the shorter row.
         let outcome = Outcome::Recorded { first_sequence: sequence, final_sequence: sequence };
-        context.finished.insert(&effects.nullifier, Finished { fingerprint: None, outcome });
+        context.history.insert_finished(&effects.nullifier, Finished { fingerprint: None, outcome }, None);
     } else {
-        context.payments.insert(effects.nullifier, SentPayment { sequence, debit });
+        context.history.insert_payment(&effects.nullifier, SentPayment { sequence, debit });
     }
 }
 
 /// Returns the position in its sender's stream of the applied operation `nullifier`.
 pub(super) fn find_applied_sequence(context: &Context, nullifier: &Nullifier) -> Option<u64> {
-    match (context.payments.get(nullifier), context.finished.get(nullifier)) {
+    match (context.history.get_payment(nullifier), context.history.get_finished(nullifier)) {
         (Some(payment), _) => Some(payment.sequence),
         (_, Some(Finished { outcome: Outcome::Recorded { final_sequence, .. }, .. })) => Some(final_sequence),
         _ => None,
@@ -61,7 +82,7 @@ fn open_terms(context: &mut Context, account: AccountIndex, effects: &PaymentEff
     if let [item] = &mut terms.items[..]
         && effects.sender == context.accounts[account].keys.get_account()
     {
-        item.amount = item.amount.or_else(|| context.payments.get(&effects.nullifier)?.debit);
+        item.amount = item.amount.or_else(|| context.history.get_payment(&effects.nullifier)?.debit);
     }
     terms
 }
@@ -166,7 +187,8 @@ impl PaymentRequest {
                     _ if is_split(effects) => Some(is_split_into(terms.note_amounts, amounts)),
                     Some(amount) => Some(*amounts == [amount]),
                     None => Some(
-                        context.finished.get(&effects.nullifier)?.fingerprint? == self.released_fingerprint?,
+                        context.history.get_finished(&effects.nullifier)?.fingerprint?
+                            == self.released_fingerprint?,
                     ),
                 }
             }

@@ -6,14 +6,16 @@
 use rand::RngExt;
 use vireo_crypto::PublicKey;
 use vireo_issuer::api::{IssuerCall, IssuerRequest};
-use vireo_protocol::Payment;
+use vireo_protocol::{Payment, Revision};
 
 use crate::context::Context;
 
 const ISSUER_TIMEOUT_MS: u64 = 2_000;
 
 pub(super) struct PendingIssuerCall {
-    pub issuer: PublicKey,
+    /// The issuer's key when the call started, and its revision.
+    pub issuer_key: PublicKey,
+    pub issuer_revision: Revision,
     pub request_id: u64,
     pub deadline_ms: u64,
     /// The withdrawal to countersign, or `None` for the probe.
@@ -23,7 +25,10 @@ pub(super) struct PendingIssuerCall {
 impl PendingIssuerCall {
     pub fn start(context: &mut Context, issuer: PublicKey, withdrawal: Option<Payment>) -> Self {
         let (request_id, deadline_ms) = (context.rng.random(), context.now_ms + ISSUER_TIMEOUT_MS);
-        let call = Self { issuer, request_id, deadline_ms, withdrawal };
+        let accounts = context.configuration.get_accounts();
+        let (issuer_key, issuer_revision) =
+            (accounts.get_issuer_key(issuer), accounts.get_issuer_revision(issuer));
+        let call = Self { issuer_key, issuer_revision, request_id, deadline_ms, withdrawal };
         call.send_request(context);
         call
     }
@@ -31,6 +36,6 @@ impl PendingIssuerCall {
     pub fn send_request(&self, context: &mut Context) {
         let call = (self.withdrawal.as_ref())
             .map_or(IssuerCall::Probe, |payment| IssuerCall::Countersign(payment.body.clone()));
-        context.effects.outbox.send(self.issuer, &IssuerRequest { request_id: self.request_id, call });
+        context.effects.outbox.send(self.issuer_key, &IssuerRequest { request_id: self.request_id, call });
     }
 }

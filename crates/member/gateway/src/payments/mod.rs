@@ -1,10 +1,9 @@
 //! Operations that go straight to the ledger: splits, transfers, withdrawals and bond withdrawals.
 //!
-//! They are not logged. A caller gets its reply only with the final receipt and repeats the call until then, and
+//! They are not logged, apart from the audit log. A caller gets its reply only with the final receipt and repeats the call until then, and
 //! all attempts of an operation share its nullifier. The ledger's event, not the gateway's disk, says what an id meant.
 
 mod applied;
-mod index;
 mod issuer_call;
 mod operation;
 
@@ -16,17 +15,16 @@ use std::{
 use rand::RngExt;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
-use vireo_protocol::{AssetId, Event, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed, Submission};
+use vireo_protocol::{
+    AssetId, Event, Nullifier, Payment, PaymentKind, Receipt, Refusal, Signed, Submission,
+    compute_payment_nullifier,
+};
 use vireo_prover::PaymentError;
 use vireo_wallet::{GroupId, Need, SplitId};
 
-pub(crate) use self::{
-    applied::{PaymentRequest, create_payment_update},
-    index::PaymentIndex,
-};
+pub(crate) use self::applied::{PaymentRequest, SentPayment, create_payment_update};
 use self::{
     applied::{find_applied_sequence, index_payment},
-    index::SentPayment,
     issuer_call::PendingIssuerCall,
     operation::{
         ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, compute_expiry_ms, create_payout, find_cash_asset,
@@ -35,8 +33,8 @@ use self::{
 };
 use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT, Holder},
-    api::{ApiError, ErrorCode, NewPayment, Reply},
-    context::{CallResult, Caller, Context, check_id, create_argument_error},
+    api::{ApiError, AuditAction, ErrorCode, NewPayment, PaymentAction, Reply},
+    context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
     finished::Fingerprint,
     reads::Reads,
     shares::Shares,
@@ -56,19 +54,33 @@ pub(crate) struct Payments {
     refused_calls: VecDeque<(Caller, Nullifier, ApiError)>,
 }
 
+/// Returns the position in its account's stream of the applied payment `payment_id`.
+pub(crate) fn find_payment_sequence(
+    context: &Context,
+    account: AccountIndex,
+    payment_id: &str,
+) -> Option<u64> {
+    let (keys, network_id) = (&context.accounts[account].keys, context.configuration.get_network_id());
+    let tag = keys.viewing_key.derive_payment_tag(payment_id);
+    find_applied_sequence(context, &compute_payment_nullifier(network_id, &keys.get_account(), &tag))
+}
+
 impl Payments {
+    /// `author` is the id of the user that makes the call.
     pub fn submit_payment(
         &mut self,
         context: &mut Context,
         reads: &mut Reads,
         caller: Caller,
-        account: AccountIndex,
+        (account, author): (AccountIndex, String),
         payment: NewPayment,
     ) -> CallResult {
         check_id("payment_id", &payment.payment_id)?;
         let purpose = validate_payment(context, account, &payment)?;
         let released_fingerprint =
             Some(Fingerprint::new(&(&payment.payment_id, &payment.asset, &payment.action)));
+        let is_split = matches!(payment.action, PaymentAction::Split { .. });
+        let audit_entry = (!is_split).then(|| (author, AuditAction::Pay(payment.clone())));
         let request = PaymentRequest {
             account,
             purpose,
@@ -76,7 +88,7 @@ impl Payments {
             reference: payment.reference,
             released_fingerprint,
         };
-        self.submit_request(context, reads, caller, request)
+        self.submit_request(context, reads, caller, request, audit_entry)
     }
 
     pub fn withdraw_bond(
@@ -93,7 +105,7 @@ impl Payments {
         }
         let request =
             PaymentRequest::new(BOND_ACCOUNT, Purpose::BondWithdrawal(amount), operation_id.to_owned());
-        self.submit_request(context, reads, caller, request)
+        self.submit_request(context, reads, caller, request, None)
     }
 
     pub fn start_split(
@@ -213,8 +225,9 @@ impl Payments {
         sender: &PublicKey,
         response: IssuerResponse,
     ) {
-        let is_answered =
-            |call: &mut PendingIssuerCall| (call.request_id, call.issuer) == (response.request_id, *sender);
+        let is_answered = |call: &mut PendingIssuerCall| {
+            (call.request_id, call.issuer_key) == (response.request_id, *sender)
+        };
         let call = (self.operations.iter_mut()).find_map(|(nullifier, operation)| {
             Some((*nullifier, operation.issuer_call.take_if(is_answered)?))
         });
@@ -222,8 +235,12 @@ impl Payments {
         match (response.result, call.withdrawal) {
             (Ok(IssuerReply::Reachable), None) => self.request_notes(context, &nullifier),
             (Ok(IssuerReply::Countersigned(signature)), Some(payment)) => {
-                context
-                    .submit(&Submission::Payment(Payment { issuer_signature: Some(signature), ..payment }));
+                let (issuer_signature, issuer_revision) = (Some(signature), call.issuer_revision);
+                context.submit(&Submission::Payment(Payment {
+                    issuer_signature,
+                    issuer_revision,
+                    ..payment
+                }));
             }
             (result, _) => {
                 let reason = result.map_or_else(|error| error.to_string(), |_| "unexpected reply".to_owned());
@@ -248,7 +265,7 @@ impl Payments {
                 return self.finish_operation(context, nullifier, Ok(Reply::Receipt(receipt.clone())));
             }
             Event::PaymentApplied(effects) => index_payment(context, effects, sequence, debit),
-            _ => context.payments.insert(*nullifier, SentPayment { sequence, debit }),
+            _ => context.history.insert_payment(nullifier, SentPayment { sequence, debit }),
         }
         if let Some(operation) = operation {
             let result = operation.request.create_reply(context, receipt.clone());
@@ -268,7 +285,10 @@ impl Payments {
             return;
         }
         let code = match refusal {
-            Refusal::InputSpent | Refusal::Expired => return self.retry_operation(context, nullifier),
+            // The next attempt finds the freeze, and names the frozen party.
+            Refusal::InputSpent | Refusal::Expired | Refusal::AccountFrozen => {
+                return self.retry_operation(context, nullifier);
+            }
             // The next attempt starts when this one expires, by when part of the budget has returned.
             Refusal::PaymentBudgetExceeded if !self.operations[nullifier].is_pool_split() => {
                 let account = self.operations[nullifier].request.account;
@@ -285,9 +305,11 @@ impl Payments {
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         let earlier_expiry_ms = *self.earlier_expiry_ms.get_or_insert(ledger_time_ms + ATTEMPT_LIFETIME_MS);
         let (mut expired_operations, mut refusals) = (Vec::new(), Vec::new());
-        for (&nullifier, Operation { attempt, issuer_call, refusal, .. }) in &self.operations {
+        for (&nullifier, operation @ Operation { attempt, issuer_call, refusal, .. }) in &self.operations {
             if attempt.as_ref().is_some_and(|attempt| attempt.expiry_ms <= ledger_time_ms)
                 || issuer_call.as_ref().is_some_and(|call| call.deadline_ms <= context.now_ms)
+                // It may wait for a split, which the ledger refuses.
+                || (attempt.is_none() && refusal.is_none() && operation.check_unfrozen(context).is_err())
             {
                 expired_operations.push(nullifier);
             } else if let Some(call) = issuer_call {
@@ -308,8 +330,10 @@ impl Payments {
         reads: &mut Reads,
         caller: Caller,
         request: PaymentRequest,
+        audit_entry: Option<(String, AuditAction)>,
     ) -> CallResult {
-        let tag = context.accounts[request.account].keys.viewing_key.derive_payment_tag(&request.id);
+        let account = request.account;
+        let tag = context.accounts[account].keys.viewing_key.derive_payment_tag(&request.id);
         let mut operation = Operation::new(request, tag);
         let nullifier = operation.compute_nullifier(context);
         if let Some(original) = self.operations.get_mut(&nullifier) {
@@ -344,9 +368,21 @@ impl Payments {
         } else {
             operation.callers.insert(caller);
             self.insert_operation(nullifier, operation);
-            self.retry_operation(context, &nullifier);
+            if let Some((author, action)) = audit_entry {
+                context.append_audit_entry(account, author, action);
+                context.log.run_after_sync(SyncAction::StartPayment(nullifier));
+            } else {
+                self.start_operation(context, &nullifier);
+            }
         }
         Ok(None)
+    }
+
+    /// Starts the first attempt, unless an earlier process's has applied meanwhile.
+    pub fn start_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
+        if self.operations.get(nullifier).is_some_and(|operation| operation.attempt_count == 0) {
+            self.retry_operation(context, nullifier);
+        }
     }
 
     fn insert_operation(&mut self, nullifier: Nullifier, operation: Operation) {
@@ -365,6 +401,9 @@ impl Payments {
             Purpose::PoolSplit(_) => {
                 let error = ApiError::new(ErrorCode::Refused, "the ledger did not apply the split");
                 self.finish_operation(context, nullifier, Err(error));
+            }
+            _ if let Err(ApiError { code, message, .. }) = operation.check_unfrozen(context) => {
+                self.refuse_operation(context, nullifier, code, message);
             }
             _ if operation.attempt_count > MAX_ATTEMPTS => {
                 let cause = if silent_issuer.is_some() {

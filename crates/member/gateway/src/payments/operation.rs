@@ -70,6 +70,16 @@ impl Operation {
         matches!(self.request.purpose, Purpose::PoolSplit(_))
     }
 
+    /// Fails for a member's payment that the ledger would refuse because of a freeze.
+    pub fn check_unfrozen(&self, context: &Context) -> Result<(), ApiError> {
+        let Purpose::Payment { kind, payee, .. } = self.request.purpose else { return Ok(()) };
+        let sender = context.accounts[self.request.account].keys.get_account();
+        context.check_unfrozen(
+            self.request.account,
+            if kind.returns_to_issuer() { &sender } else { &payee.account },
+        )
+    }
+
     pub fn compute_nullifier(&self, context: &Context) -> Nullifier {
         let (network_id, account) = (
             context.configuration.get_network_id(),
@@ -84,7 +94,13 @@ impl Operation {
     }
 
     pub fn create_bond_operation(&self, account: PublicKey, amount: u64, expiry_ms: u64) -> BondOperation {
-        BondOperation { account, change: BondChange::Withdrawal(amount), operation_tag: self.tag, expiry_ms }
+        BondOperation {
+            account,
+            change: BondChange::Withdrawal(amount),
+            operation_tag: self.tag,
+            expiry_ms,
+            issuer_revision: 0,
+        }
     }
 
     /// Starts an attempt by proving, on a worker thread, the payment of `inputs` as `payouts`.

@@ -10,10 +10,10 @@ use vireo_market::InstrumentId;
 use vireo_protocol::Nullifier;
 use vireo_wallet::Wallet;
 
+use super::version5::StoredHistory;
 use crate::{
     api::{self, Failure, NewOrderV1},
-    failures::FailureLog,
-    finished::{Finished, FinishedEntries},
+    finished::{Finished, FinishedRow, Key},
     log::{self, Lifetime},
     trades::PendingTrades,
     watcher::Claim,
@@ -89,7 +89,7 @@ struct FailedOrder {
 #[derive(BorshDeserialize)]
 pub(super) struct Checkpoint {
     accounts: Vec<StoredAccount>,
-    finished: FinishedEntries,
+    finished: Vec<(Key, FinishedRow)>,
     failures: Vec<FailedOrder>,
     orders: Vec<StoredOrder>,
     claims: Vec<(Nullifier, Claim)>,
@@ -97,24 +97,19 @@ pub(super) struct Checkpoint {
 
 impl From<Checkpoint> for log::Checkpoint {
     fn from(checkpoint: Checkpoint) -> Self {
-        let mut failures = FailureLog::default();
+        let mut history = StoredHistory { finished: checkpoint.finished, ..Default::default() };
         for FailedOrder { client, order_id, nullifier, failure } in checkpoint.failures {
-            failures.push_order(client, api::FailedOrder { order_id, nullifier, failure, tag: 0 });
-            failures.confirm_failure();
+            let tag = history.last_failure_tags.entry(client).or_default();
+            *tag += 1;
+            history.failures.push((client, api::FailedOrder { order_id, nullifier, failure, tag: *tag }));
         }
         let accounts = checkpoint.accounts.into_iter().map(Into::into).collect();
-        let history = log::CheckpointHistory {
-            finished: checkpoint.finished,
-            old_trades: Default::default(),
-            failures,
+        let state = log::CheckpointState {
             orders: checkpoint.orders.into_iter().map(Into::into).collect(),
             claims: checkpoint.claims,
-            own_claims: Vec::new(),
-            attempt_inputs: Vec::new(),
-            legacy_answers: Default::default(),
-            quotes: Vec::new(),
+            ..history.into_checkpoint_state()
         };
-        Self { funds: log::CheckpointFunds { accounts, payments: Default::default() }, history }
+        Self { funds: log::CheckpointFunds { accounts }, state }
     }
 }
 

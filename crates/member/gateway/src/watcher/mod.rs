@@ -12,7 +12,7 @@ mod defence;
 mod missing_notices;
 mod notices;
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
@@ -27,6 +27,7 @@ use vireo_protocol::{
 use vireo_prover::is_notice_within_limits;
 use vireo_runtime::Priority;
 
+pub(crate) use self::decision_log::DECISION_LOG;
 pub(crate) use self::missing_notices::UnsyncedTrade;
 use self::{
     counterparties::{Backing, COUNTERPARTY_INDEX, find_counterparty_gateway},
@@ -164,8 +165,8 @@ fn submit_batch(context: &mut Context, claims: Vec<Nullifier>, expiry_ms: u64) -
 }
 
 impl Watcher {
-    pub fn open_decision_log(&mut self, data_directory: &Path) -> anyhow::Result<()> {
-        self.decision_log = DecisionLog::open(data_directory)?;
+    pub async fn open_decision_log(&mut self, session: &vireo_replication::Session) -> anyhow::Result<()> {
+        self.decision_log = DecisionLog::open(session).await?;
         Ok(())
     }
 

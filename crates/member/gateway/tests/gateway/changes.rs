@@ -16,7 +16,7 @@ use vireo_protocol::{
 };
 use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys};
 
-use crate::fixture::*;
+use crate::{fixture::*, payments::create_transfer};
 
 const OVERLAP_MS: u64 = 10_000;
 
@@ -55,7 +55,7 @@ pub fn ask_node(fixture: &mut Fixture, sender: &str, message: &MarketMessage) ->
 }
 
 /// Gives the plaintext to one decision node, so that all other nodes must fetch it.
-fn start_update(fixture: &mut Fixture, change: MarketChange) {
+pub fn start_update(fixture: &mut Fixture, change: MarketChange) {
     let message = commit_update(fixture, change);
     let sequence = fixture.network.market.get_update_count();
     assert_eq!(
@@ -106,14 +106,14 @@ fn create_busy_fixture(seed: u64) -> Fixture {
 }
 
 /// Returns a network in which the client can buy euros, which a gateway trades while it lacks an update.
-fn create_fx_fixture(seed: u64) -> Fixture {
+pub fn create_fx_fixture(seed: u64) -> Fixture {
     let mut fixture = Fixture::new_funded(seed);
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "EUR", &[10 * MILLION]));
     fixture.prices = [(DEALERS[0], "1.0838"), (DEALERS[1], "1.0837")].into();
     fixture
 }
 
-fn create_fx_order(order_id: &str) -> NewOrder {
+pub fn create_fx_order(order_id: &str) -> NewOrder {
     let mut order = create_order(order_id, MILLION, Mode::Proven);
     (order.lines[0].instrument, order.lines[0].limit_price) = (FX_ID.parse().unwrap(), None);
     order
@@ -236,6 +236,59 @@ fn report_a_deposit_of_a_new_asset_only_once_the_gateway_has_its_listing() {
     assert_eq!(fixture.get_balance(CLIENT, "NEW"), [MILLION, 0, 0, 0]);
     fixture.run_for(100);
     assert_eq!(count_payments(&fixture), 1);
+}
+
+/// Restarts the client's gateway as a takeover, and returns whether it then answers `call` within 5 s.
+fn is_served_after_takeover(fixture: &mut Fixture, call: Call) -> bool {
+    fixture.is_takeover.set(true);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let call_id = fixture.start_call(CLIENT, call);
+    fixture.run_for(5_000);
+    fixture.take_reply(call_id).map(Result::unwrap).is_some()
+}
+
+fn create_balances_call() -> Call {
+    Call::GetBalances { member: parse_member(CLIENT), min_height: 0 }
+}
+
+#[test]
+fn serve_transfers_and_balances_after_takeovers_without_a_market_update() {
+    let mut fixture = Fixture::new_funded(2);
+    settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
+    commit_update(&mut fixture, MarketChange::SetCoverPrices { are_shown: true });
+
+    for call in [create_transfer("first", 1), create_transfer("second", 1), create_balances_call()] {
+        assert!(is_served_after_takeover(&mut fixture, call.clone()), "{call:?} has no reply");
+    }
+}
+
+#[test]
+fn serve_balances_after_a_takeover_that_follows_a_trade_without_a_market_update() {
+    let mut fixture = create_fx_fixture(2);
+    commit_update(&mut fixture, MarketChange::SetCoverPrices { are_shown: true });
+    settle_order(&mut fixture, &create_fx_order("a"), DEALERS[1]);
+
+    assert!(
+        is_served_after_takeover(&mut fixture, create_balances_call()),
+        "the successor waits for the update"
+    );
+}
+
+#[test]
+fn apply_no_trade_of_a_lost_market_update_after_a_takeover() {
+    let mut fixture = Fixture::new_funded(2);
+    let roll = create_roll(&fixture, "2027-02-01");
+    change_market(&mut fixture, roll);
+    let trade = settle_order(&mut fixture, &create_order("a", MILLION, Mode::Proven), DEALERS[1]);
+    withhold_updates(&mut fixture, vec![get_gateway(CLIENT)]);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+
+    assert!(!is_served_after_takeover(&mut fixture, create_balances_call()));
+
+    withhold_updates(&mut fixture, Vec::new());
+    let call = Call::GetOrder { member: parse_member(CLIENT), order_id: "a".to_owned() };
+    let Ok(Reply::Order(report)) = fixture.send_call(CLIENT, call) else { panic!("the order is unknown") };
+    assert!(matches!(report.status.state, OrderState::Traded(restored) if restored.lines == trade.lines));
 }
 
 #[test]
@@ -585,8 +638,12 @@ fn reserve_no_publication_at_a_retired_venue() {
     change_market(&mut fixture, MarketChange::SetPricePublisher(publisher.get_public_key()));
     let count_answers = |fixture: &mut Fixture, unix_ms| {
         let digest = compute_reservation_digest(&fixture.network.market, derive_test_key("sender"), unix_ms);
-        ask_node(fixture, "sender", &MarketMessage::Reserve { unix_ms, signature: publisher.sign(&digest) })
-            .len()
+        ask_node(
+            fixture,
+            "sender",
+            &MarketMessage::Reserve { unix_ms, signature: publisher.sign(&digest), published_unix_ms: 0 },
+        )
+        .len()
     };
     assert_eq!(count_answers(&mut fixture, 1), 1);
 

@@ -196,8 +196,7 @@ fn report_no_deadline_that_a_crash_can_undo() {
     fixture.start_call(CLIENT, Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() });
     fixture.run_for(400);
 
-    let statuses = fixture.list_order_statuses("a");
-    assert_eq!(statuses.iter().map(|status| status.deadline_ledger_ms).collect::<Vec<_>>(), [None]);
+    assert!(fixture.list_order_statuses("a").is_empty());
     assert!(fixture.submit_order(&create_long_order("a")).unwrap().status.deadline_ledger_ms.is_some());
 }
 

@@ -11,14 +11,18 @@ use vireo_market::{
 };
 use vireo_protocol::{
     Mode, Side, Submission,
-    wire::{Envelope, encode},
+    wire::{Channel, Envelope, encode},
 };
 use vireo_prover::{
     Funding,
     testing::{BOND_ID, derive_test_key, derive_test_keys},
 };
 
-use crate::{fixture::*, modified_gateway::FAULTY_CLIENT};
+use crate::{
+    fixture::*,
+    late_quotes::{hold_messages, release_messages},
+    modified_gateway::FAULTY_CLIENT,
+};
 
 /// It quotes the best price, and holds one note of [`HOLDING`].
 const DEALER: &str = DEALERS[1];
@@ -165,13 +169,16 @@ fn write_checkpoint(fixture: &mut Fixture) {
         let envelope = Envelope::new(get_gateway(DEALER), &GatewayRequest(calls.to_vec()));
         fixture.simulation.send_message(derive_test_key("api"), envelope);
     }
-    let first_entry = fixture.simulation.list_synced_entries(get_gateway(DEALER)).next().unwrap().to_vec();
+    // A log starts with an empty entry both before and after its first checkpoint.
+    let list_first_entries = |fixture: &Fixture| {
+        Vec::from_iter(
+            fixture.simulation.list_synced_entries(get_gateway(DEALER)).take(2).map(<[u8]>::to_vec),
+        )
+    };
+    let first_entries = list_first_entries(fixture);
     fixture.run_for(700);
     fixture.simulation.prune_log(get_gateway(DEALER));
-    assert!(
-        fixture.simulation.list_synced_entries(get_gateway(DEALER)).next() != Some(&first_entry),
-        "no checkpoint"
-    );
+    assert!(list_first_entries(fixture) != first_entries, "no checkpoint");
 }
 
 fn count_requests(fixture: &Fixture, dealer: &str) -> usize {
@@ -190,8 +197,19 @@ fn get_reserved_amount(fixture: &mut Fixture) -> u64 {
 
 #[test]
 fn repeat_responses_and_fundings_unchanged_after_a_restart() {
+    check_unchanged_responses_and_fundings(false);
+}
+
+/// A successor has the committed entries, which in the simulator are the synced ones.
+#[test]
+fn repeat_responses_and_fundings_unchanged_after_a_takeover() {
+    check_unchanged_responses_and_fundings(true);
+}
+
+fn check_unchanged_responses_and_fundings(is_takeover: bool) {
     for has_checkpoint in [false, true] {
         let (mut fixture, mut client, messages) = create_fixture();
+        fixture.is_takeover.set(is_takeover);
         let (order, [leader, backup]) =
             (client.sign_order(&mut fixture, MILLION), [0, 1].map(|index| get_decision_node(0, index)));
         fixture.simulation.conditions.sync_delay_ms = 100..=100;
@@ -618,6 +636,32 @@ fn execute_no_trade_after_its_quotes_lifetime_on_a_running_ledger() {
 }
 
 #[test]
+fn prove_no_trade_that_has_expired_during_a_pause_before_reading_the_ledger() {
+    let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
+    fixture.send_call(DEALER, Call::SetDealerLimits { member: parse_member(DEALER), limits }).unwrap();
+    let (provers, dealers) = (fixture.instruction_nodes.clone(), vec![parse_member(DEALER)]);
+    provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
+    let receivers = provers.clone();
+    let responses = hold_messages(&mut fixture, move |_, envelope| {
+        envelope.channel == Channel::LedgerResponse && receivers.contains(&envelope.peer)
+    });
+    fixture.start_order(&NewOrder { dealers, ..create_order("a", MILLION, Mode::Proven) });
+    fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
+    fixture.prices.clear();
+    fixture.run_for(3_000);
+
+    // The peers answer the leader before the ledger does.
+    provers.iter().for_each(|prover| fixture.simulation.resume_node(*prover));
+    fixture.run_for(200);
+    release_messages(&mut fixture, &responses);
+
+    fixture.wait_for_state("a", OrderStatus::is_final);
+    fixture.run_for(2_000);
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (0, 0));
+}
+
+#[test]
 fn trade_two_dealers_opposite_orders_on_single_notes() {
     for seed in 0..4 {
         let mut fixture = Fixture::new(seed);
@@ -639,4 +683,58 @@ fn trade_two_dealers_opposite_orders_on_single_notes() {
         fixture.wait_for_settlement(DEALERS[1], DEALERS[0]);
         assert_eq!(fixture.count_refusals(), 0);
     }
+}
+
+#[test]
+fn take_no_certified_attempt_at_a_traded_order_as_spent() {
+    check_quote_after_certified_repeat(DEALER);
+}
+
+#[test]
+#[should_panic(expected = "the dealer has not quoted")]
+fn take_no_certified_attempt_at_a_rivals_traded_order_as_spent() {
+    check_quote_after_certified_repeat(DEALERS[0]);
+}
+
+/// An order trades with `winner`, and a further attempt at it is then certified with [`DEALER`], whose holding covers
+/// only one of that attempt and the next order.
+fn check_quote_after_certified_repeat(winner: &'static str) {
+    let mut fixture = Fixture::new_funded(1);
+    let first_quantity = if winner == DEALER { MILLION } else { 4 * MILLION };
+    fixture.submit_order(&create_order("first", first_quantity, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("first", DEALER);
+    let sent_orders = Rc::new(RefCell::new(Vec::new()));
+    let recorded_orders = sent_orders.clone();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        if let Ok(ToVenue::Orders { orders, .. }) = envelope.decode() {
+            recorded_orders.borrow_mut().extend(orders);
+        }
+        true
+    });
+    let usual_price = fixture.prices.insert(winner, "99").unwrap();
+    fixture.submit_order(&create_order("a", 4 * MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", winner);
+    fixture.prices.insert(winner, usual_price);
+    fixture.run_for(100);
+    let mut repeat = Order::clone(&sent_orders.borrow()[0]);
+    repeat.request.authorization.body.attempt += 1;
+    let digest = compute_digest(&fixture, &repeat);
+    repeat.request.authorization.signature = derive_test_keys(CLIENT).signing_key.sign(&digest);
+    let venue = repeat.get_authorization().venues[0];
+    request_and_award(&mut fixture, &repeat, get_decision_node(venue, 0));
+    let wins = ToMember::Wins(vec![(digest, derive_test_key(DEALER))]);
+    (0..3).for_each(|index| send_to_dealer(&mut fixture, get_decision_node(venue, index), &wins));
+    assert!(get_reserved_amount(&mut fixture) > 0, "the repeat was not funded");
+    let state_count = fixture.list_quote_states(DEALER).len();
+    let messages = record_messages(&mut fixture);
+
+    fixture.submit_order(&create_order("b", 4 * MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(500);
+
+    assert_eq!(fixture.list_quote_states(DEALER)[state_count..], [], "the quote has ended");
+    assert!(
+        matches!(messages.borrow().responses[..], [(_, Response::Quote(..)), ..]),
+        "the dealer has not quoted"
+    );
+    assert_eq!(fixture.count_trades(), 2, "a worse quote has won");
 }

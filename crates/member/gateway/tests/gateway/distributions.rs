@@ -32,7 +32,7 @@ use crate::{
 
 const COUPON_DATE: &str = "2027-02-15";
 /// Half a year at 3.875%.
-const COUPON_PER_MILLION: u64 = 1_937_500;
+pub const COUPON_PER_MILLION: u64 = 1_937_500;
 
 /// The issuer finds the fixture's deposits at its start, so it waits as after a restart.
 ///
@@ -43,7 +43,7 @@ fn create_fixture(seed: u64) -> Fixture {
     fixture
 }
 
-fn announce_coupon(fixture: &mut Fixture) {
+pub fn announce_coupon(fixture: &mut Fixture) {
     announce_dated_coupon(fixture, COUPON_DATE);
 }
 
@@ -58,14 +58,14 @@ fn announce_dated_coupon(fixture: &mut Fixture, coupon_date: &str) {
 }
 
 /// Returns after the record time.
-fn roll_to_coupon_date(fixture: &mut Fixture) {
+pub fn roll_to_coupon_date(fixture: &mut Fixture) {
     let roll = create_roll(fixture, COUPON_DATE);
     change_market(fixture, roll);
     fixture.run_for(fixture.network.market.quote_timeout_ms + ROLL_OVERLAP_MS);
 }
 
 /// Returns the cash of the client and of each dealer, once the issuer has had time to pay.
-fn read_cash(fixture: &mut Fixture) -> [u64; 3] {
+pub fn read_cash(fixture: &mut Fixture) -> [u64; 3] {
     fixture.run_for(15_000);
     [CLIENT, DEALERS[0], DEALERS[1]].map(|member| fixture.get_balance(member, "USD")[0])
 }
@@ -590,7 +590,7 @@ fn roll_date(fixture: &mut Fixture, date: &str) {
 }
 
 /// Returns once the second dealer's payment of bonds has applied.
-fn pay_bonds(fixture: &mut Fixture, payment_id: &str, action: PaymentAction) {
+pub fn pay_bonds(fixture: &mut Fixture, payment_id: &str, action: PaymentAction) {
     let (payment_id, asset) = (payment_id.to_owned(), BOND_ID.parse().unwrap());
     let payment = NewPayment { payment_id, asset, action, reference: String::new() };
     fixture.send_call(DEALERS[1], Call::SubmitPayment { member: parse_member(DEALERS[1]), payment }).unwrap();
@@ -997,7 +997,7 @@ fn report_a_moved_coupon_as_unannounced_until_the_issuer_announces_it() {
     assert_eq!(list_coupon_statuses(&mut fixture, COUPON_DATE), [(true, 2, Some(0))]);
 }
 
-fn read_gauge(core: &impl vireo_runtime::Core, series: &str) -> f64 {
+pub fn read_gauge(core: &impl vireo_runtime::Core, series: &str) -> f64 {
     let mut report = vireo_metrics::Report::default();
     core.report_metrics(0, &mut report);
     report.encode_text().lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok()).unwrap()
@@ -1063,14 +1063,14 @@ fn redeem_a_bond_that_a_correction_has_matured_with_its_last_coupon() {
     check_dealer_cash(&mut fixture, [10 * (MILLION + COUPON_PER_MILLION); 2]);
 }
 
-fn call_issuer(fixture: &mut Fixture, call: IssuerCall) -> Result<IssuerReply, IssuerError> {
+pub fn call_issuer(fixture: &mut Fixture, call: IssuerCall) -> Result<IssuerReply, IssuerError> {
     let (operator, request) = (derive_test_key("issuer-operator"), IssuerRequest { request_id: 2, call });
     fixture.simulation.send_message(operator, Envelope::new(derive_test_key("issuer"), &request));
     fixture.run_for(1_000);
     fixture.simulation.take_messages(operator).pop().unwrap().decode::<IssuerResponse>().unwrap().result
 }
 
-fn decide_withdrawal(
+pub fn decide_withdrawal(
     fixture: &mut Fixture,
     id: &str,
     is_approved: bool,
@@ -1186,7 +1186,7 @@ fn announce_a_coupon_whose_record_time_directly_follows_an_adoption() {
     check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
 }
 
-fn list_withdrawals(fixture: &mut Fixture) -> Vec<Movement> {
+pub fn list_withdrawals(fixture: &mut Fixture) -> Vec<Movement> {
     let call =
         IssuerCall::ListMovements { first_index: 0, max_count: 9, filter: MovementFilter::Withdrawals(None) };
     let Ok(IssuerReply::Movements(movements)) = call_issuer(fixture, call) else {

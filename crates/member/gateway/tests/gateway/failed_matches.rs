@@ -1,7 +1,8 @@
 //! A dealer that does not stand by its best quote is counted and left out. One that sells out is not.
 
-use std::{cell::Cell, rc::Rc};
+use std::{cell::Cell, rc::Rc, sync::mpsc};
 
+use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
 use vireo_market::{
     UnsignedResponse,
@@ -10,9 +11,13 @@ use vireo_market::{
 use vireo_protocol::{Mode, Side, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
 
-use crate::{fixture::*, modified_gateway::AwardAnswer};
+use crate::{
+    fixture::*,
+    late_quotes::{hold_messages, release_messages},
+    modified_gateway::AwardAnswer,
+};
 
-fn count_requests(fixture: &Fixture, dealer: &str, order_id: &str) -> usize {
+pub fn count_requests(fixture: &Fixture, dealer: &str, order_id: &str) -> usize {
     let is_request = |event: &&MemberEvent| {
         event.member.as_str() == dealer
             && matches!(&event.kind, EventKind::Request(request) if request.reference == order_id)
@@ -40,6 +45,57 @@ fn exclude_a_dealer_that_ignores_awards() {
 
         assert_eq!(trade_with_rival(&mut fixture, 3), [2, 1, 0], "quote_timeout_ms {quote_timeout_ms}");
     }
+}
+
+/// Has the best dealer ignore the awards of `ignored_count` attempts, with a halt of 12 s from the start of the second.
+fn ignore_awards_around_halt(ignored_count: usize) -> Fixture {
+    let (mut fixture, quote_count) = (Fixture::new_funded(1), Rc::new(Cell::new(0)));
+    let signed_count = quote_count.clone();
+    fixture.modify_dealer(
+        DEALERS[1],
+        move |_| signed_count.set(signed_count.get() + 1),
+        move |_| if quote_count.get() <= ignored_count { AwardAnswer::Ignore } else { AwardAnswer::Fund },
+    );
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+    fixture.run_until(|fixture| count_requests(fixture, DEALERS[1], "a") == 2);
+    fixture.committee.set_halted(true);
+    fixture.run_for(12_000);
+    fixture.committee.set_halted(false);
+    fixture
+}
+
+#[test]
+fn keep_the_best_dealer_that_misses_one_award_before_a_long_halt_and_one_during_it() {
+    ignore_awards_around_halt(2).wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn trade_beside_a_dealer_that_ignores_every_award_around_a_long_halt() {
+    ignore_awards_around_halt(usize::MAX).wait_for_settlement("a", DEALERS[0]);
+}
+
+#[test]
+fn trade_beside_a_dealer_that_ignores_awards_soon_after_slow_acknowledgements() {
+    let mut fixture = Fixture::new_funded(1);
+    let mut order_ids = Vec::new();
+    for step in 0..30 {
+        if step % 4 == 0 {
+            order_ids.push(format!("slow-{step}"));
+            fixture.start_order(&create_order(&format!("slow-{step}"), MILLION / 10, Mode::Proven));
+        }
+        let is_delayed = |_: &PublicKey, envelope: &Envelope| {
+            matches!(envelope.decode(), Ok(ToMember::Acknowledgement { .. }))
+        };
+        let messages = hold_messages(&mut fixture, is_delayed);
+        fixture.run_for(600);
+        release_messages(&mut fixture, &messages);
+    }
+    order_ids.iter().for_each(|order_id| _ = fixture.wait_for_settlement(order_id, DEALERS[1]));
+    fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
+
+    let request_counts = trade_with_rival(&mut fixture, 1);
+
+    assert!((3..=4).contains(&request_counts[0]), "request_counts {request_counts:?}");
 }
 
 #[test]
@@ -181,4 +237,44 @@ fn exclude_no_dealer_on_the_word_of_two_members() {
 
         assert_eq!(count_requests(&fixture, DEALERS[1], &index.to_string()), 1, "order {index}");
     }
+}
+
+/// The best dealer's quotes last 2.5 s. Its awards take 700 ms to arrive, and its rival's responses 1.8 s.
+#[test]
+fn exclude_no_dealer_whose_awards_expire_because_its_rival_is_late() {
+    let mut fixture = Fixture::new_funded(8);
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_500), ..Default::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    let find_delay_ms = |sender: &PublicKey, envelope: &Envelope| match envelope.decode() {
+        Ok(ToMember::Awards(_)) if envelope.peer == get_gateway(DEALERS[1]) => Some(700),
+        _ if *sender != get_gateway(DEALERS[0]) => None,
+        _ => matches!(envelope.decode(), Ok(ToVenue::Responses(_))).then_some(1_800),
+    };
+    let (sender, receiver) = mpsc::channel();
+    let is_released = Rc::new(Cell::new(false));
+    let is_passed = is_released.clone();
+    fixture.simulation.set_message_filter(move |key, envelope| {
+        let delay_ms = find_delay_ms(key, envelope).filter(|_| !is_passed.get());
+        delay_ms.map(|delay_ms| sender.send((delay_ms, *key, envelope.clone()))).is_none()
+    });
+    let (order_ids, mut queue) = (["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"], Vec::new());
+
+    for elapsed_ms in (0..80_000).step_by(10) {
+        if let (0, Some(order_id)) = (elapsed_ms % 8_000, order_ids.get(elapsed_ms / 8_000)) {
+            fixture.start_order(&create_order(order_id, MILLION / 10, Mode::Proven));
+        }
+        fixture.run_for(10);
+        queue.extend(
+            receiver.try_iter().map(|(delay_ms, key, envelope)| (elapsed_ms + delay_ms, key, envelope)),
+        );
+        is_released.set(true);
+        for (_, key, envelope) in queue.extract_if(.., |(due_ms, ..)| *due_ms <= elapsed_ms) {
+            fixture.simulation.send_message(key, envelope);
+        }
+        is_released.set(false);
+    }
+
+    order_ids.into_iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
 }

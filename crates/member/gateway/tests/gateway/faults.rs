@@ -214,8 +214,12 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
         [0; 5],
         "the previous generation has left more than an empty list of changes"
     );
-    let first_kind = entries[1][44];
-    assert_eq!(first_kind, CHECKPOINT_PART, "the pruned log does not start with a checkpoint");
+    // The changes that follow a checkpoint's instant can precede its first part.
+    let [previous_generation, generation] =
+        [0, 1].map(|index| u64::from_le_bytes(entries[index][36..44].try_into().unwrap()));
+    assert_eq!(generation, previous_generation + 1);
+    assert!(entries[1..].iter().all(|entry| entry[36..44] == generation.to_le_bytes()));
+    assert!(entries.iter().any(|entry| entry[44] == CHECKPOINT_PART), "the pruned log lacks a part");
 
     let restart_ms = fixture.simulation.get_time_ms();
     fixture.simulation.restart_node(get_gateway(CLIENT));

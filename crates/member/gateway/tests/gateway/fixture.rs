@@ -1,7 +1,7 @@
 //! A simulated network of one client and two dealers, driven through the member API.
 
 use std::{
-    cell::{Cell, OnceCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
@@ -9,7 +9,7 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_decision::DecisionCore;
-use vireo_gateway::{GatewayCore, api::*};
+use vireo_gateway::{EventCache, GatewayCore, api::*, create_storage_config};
 use vireo_issuer::IssuerCore;
 use vireo_market::{Auction, Instrument, Market, MemberId};
 use vireo_market_sync::{Joining, MarketFollower, MarketStore};
@@ -22,6 +22,7 @@ use vireo_protocol::{
 use vireo_prover::{
     BatchDraft, CertifiedBatch, CertifiedDecision, InstructionDraft, build_batch_tree, testing::*,
 };
+use vireo_replication::{Cache, Storage};
 use vireo_runtime::simulation::{NodeHandle, Simulation};
 
 pub const CLIENT: &str = "client-0";
@@ -50,7 +51,7 @@ pub fn get_decision_node(venue: VenueId, index: usize) -> PublicKey {
 }
 
 /// Saves nothing, so a restarted node must fetch every market update again.
-struct NoStore;
+pub struct NoStore;
 
 impl MarketStore for NoStore {
     fn save_market(&mut self, _market: &Market) -> anyhow::Result<()> {
@@ -100,6 +101,8 @@ pub struct Fixture {
     pub network: TestNetwork,
     /// The price that each dealer quotes for every line. A dealer without one does not answer.
     pub prices: BTreeMap<&'static str, &'static str>,
+    /// The lifetime that the dealers state for an order, by its reference.
+    pub quote_lifetimes_ms: BTreeMap<&'static str, u64>,
     pub events: Vec<MemberEvent>,
     /// The certified auctions, each once, with their venues.
     pub auctions: Vec<(VenueId, Auction)>,
@@ -110,6 +113,12 @@ pub struct Fixture {
     pub withheld_batches: Vec<(u64, BatchDraft)>,
     /// The host clock that a gateway gets at its next start. It converts the time since that start to Unix time.
     pub host_clock: Rc<Cell<HostClock>>,
+    /// Whether a gateway that starts now is told that it takes over from another replica.
+    pub is_takeover: Rc<Cell<bool>>,
+    /// Whether a gateway that starts now signs a new attempt of each open order, and continues none.
+    pub discards_attempt_drafts: Rc<Cell<bool>>,
+    /// By member: the memory of its gateway's standby, which only a takeover keeps.
+    pub caches: Rc<RefCell<BTreeMap<&'static str, Cache>>>,
     api_key: PublicKey,
     pub instruction_nodes: Vec<PublicKey>,
     calls: BTreeMap<u64, PendingCall>,
@@ -141,7 +150,7 @@ impl Fixture {
 
     pub fn with_quote_timeout(seed: u64, quote_timeout_ms: u64) -> Self {
         let market = vireo_market::MarketSpec { quote_timeout_ms, ..create_market_spec() };
-        Self::from_specs(seed, create_genesis_spec(Parameters::default()), market, true)
+        Self::with_market(seed, market)
     }
 
     /// Moves `dealer`, which has no API key, to the gateway of `host`.
@@ -149,6 +158,10 @@ impl Fixture {
         let mut market = create_market_spec();
         market.members.iter_mut().find(|member| member.id.as_str() == dealer).unwrap().gateway =
             get_gateway(host);
+        Self::with_market(seed, market)
+    }
+
+    pub fn with_market(seed: u64, market: vireo_market::MarketSpec) -> Self {
         Self::from_specs(seed, create_genesis_spec(Parameters::default()), market, true)
     }
 
@@ -194,8 +207,8 @@ impl Fixture {
             simulation
                 .add_node(key, move |_| committee.create_node().with_signing_key(keys.signing_key.clone()));
         }
-        for name in
-            (0..VENUE_COUNT).flat_map(|venue| (0..7).map(move |index| format!("decision-{venue}-{index}")))
+        for name in (0..network.configuration.venues.len())
+            .flat_map(|venue| (0..7).map(move |index| format!("decision-{venue}-{index}")))
         {
             add_decision_node(&mut simulation, &network, &name);
         }
@@ -220,7 +233,12 @@ impl Fixture {
         });
         let archive_directory = Rc::new(OnceCell::<tempfile::TempDir>::new());
         let host_clock = Rc::new(Cell::<HostClock>::new(|now_ms| now_ms));
+        let is_takeover = Rc::new(Cell::new(false));
+        let discards_attempt_drafts = Rc::new(Cell::new(false));
+        let caches = Rc::new(RefCell::new(BTreeMap::<_, Cache>::new()));
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
+            let (is_takeover, caches) = (is_takeover.clone(), caches.clone());
+            let discards_attempt_drafts = discards_attempt_drafts.clone();
             let (archive_directory, host_clock) = (archive_directory.clone(), host_clock.clone());
             let (configuration, market) = (network.configuration.clone(), network.market.clone());
             let moved_members = Vec::from_iter(
@@ -232,23 +250,46 @@ impl Fixture {
                 }),
             );
             simulation.add_node(get_gateway(member), move |startup| {
-                let host =
-                    |name| HostedMember::new(parse_member(name), derive_test_secret(name), vec![api_key]);
+                let host = |name| {
+                    HostedMember::new(
+                        parse_member(name),
+                        derive_test_secret(name),
+                        vec![api_key, derive_test_key(OWNER_USER_ID)],
+                    )
+                };
                 let names = [member].into_iter().chain((member == CLIENT).then_some(NEW_CLIENT));
                 let (file, seed) = (
                     MembersFile::new(names.map(host).chain(moved_members.clone()).collect(), vec![api_key]),
                     startup.seed.clone(),
                 );
+                let table = startup.table.clone();
                 let node = startup
                     .into_context(derive_test_secret(&format!("gateway-{member}")), configuration.clone());
-                let mut core = GatewayCore::new(node, market.clone(), file.clone())
+                caches.borrow_mut().retain(|other, _| *other != member || is_takeover.get());
+                let event_cache = EventCache::open(caches.borrow_mut().entry(member).or_default().clone());
+                let mut core = GatewayCore::new(node, table, market.clone(), file.clone(), event_cache)
                     .unwrap()
+                    .with_takeover(is_takeover.get())
                     .with_host_clock(host_clock.get());
-                if let Some(directory) = archive_directory.get() {
-                    core = core.with_auction_archive(&directory.path().join(member), None).unwrap();
+                if discards_attempt_drafts.get() {
+                    core.discard_attempt_drafts();
+                }
+                let mut storage = None;
+                if let Some(directory) =
+                    archive_directory.get().map(|directory| directory.path().join(member))
+                {
+                    let storage =
+                        storage.insert(Storage::start(create_storage_config(&directory, None)).unwrap());
+                    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+                    let session = runtime.block_on(storage.wait_for_session()).unwrap();
+                    core = runtime.block_on(core.with_archives(&session, &directory)).unwrap();
                 }
                 MarketFollower::new(core, market.clone(), NoStore, get_gateway(member), &seed).with_observer(
-                    move |core, now_ms, market| core.add_members(now_ms, market, file.clone()).unwrap(),
+                    move |core, now_ms, market| {
+                        // The storage stops with the node.
+                        let _storage = &storage;
+                        core.add_members(now_ms, market, file.clone()).unwrap()
+                    },
                 )
             })
         });
@@ -266,12 +307,16 @@ impl Fixture {
             committee,
             network,
             prices: [(DEALERS[0], "99.75"), (DEALERS[1], "99.5")].into(),
+            quote_lifetimes_ms: BTreeMap::new(),
             events: Vec::new(),
             auctions: Vec::new(),
             proposed_auctions: ProposedAuctions::default(),
             is_instructing: true,
             withheld_batches: Vec::new(),
             host_clock,
+            is_takeover,
+            discards_attempt_drafts,
+            caches,
             api_key,
             calls: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -309,11 +354,15 @@ impl Fixture {
 
     /// Returns once the member's gateway has the notes.
     pub fn deposit_notes(&mut self, member: &'static str, asset: &str, amounts: &[u64]) {
+        self.submit_deposit(member, asset, amounts);
+        self.get_balances(member);
+    }
+
+    pub fn submit_deposit(&mut self, member: &'static str, asset: &str, amounts: &[u64]) {
         let asset = self.network.get_asset_id(asset);
         self.network.create_funding(member, amounts.iter().map(|amount| (asset, *amount)).collect());
         let deposit = self.network.deposits.pop().unwrap();
         assert_eq!(self.committee.submit(&Submission::Payment(deposit)), SubmitStatus::Stored);
-        self.get_balances(member);
     }
 
     pub fn get_bond(&self) -> &Instrument {
@@ -523,7 +572,7 @@ impl Fixture {
                                 member: event.member.clone(),
                                 request_id: request.request_id,
                                 prices,
-                                lifetime_ms: None,
+                                lifetime_ms: self.quote_lifetimes_ms.get(request.reference.as_str()).copied(),
                             },
                         );
                     }
@@ -570,7 +619,7 @@ pub fn create_order(order_id: &str, quantity: u64, mode: Mode) -> NewOrder {
         reference: order_id.to_owned(),
         lines: vec![line],
         dealers: DEALERS.map(parse_member).into(),
-        mode,
+        mode: mode.into(),
         path_count: 1,
         settlement_date: None,
         lifetime_ms: None,

@@ -1,9 +1,9 @@
 //! Members that a gateway's members file and the market list at different times, or differently.
 
-use vireo_gateway::{api::*, validate_order};
+use vireo_gateway::api::*;
 use vireo_market::{MarketChange, Member, MemberRole};
 use vireo_protocol::Mode;
-use vireo_prover::testing::{TestNetwork, create_market_spec, derive_test_keys};
+use vireo_prover::testing::derive_test_keys;
 
 use crate::{
     changes::{change_market, withhold_updates},
@@ -55,27 +55,4 @@ fn ignore_an_entry_whose_id_is_admitted_at_another_gateway() {
     assert_eq!(fixture.send_call(CLIENT, call).unwrap_err().code, ErrorCode::Unauthorized);
     fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
     fixture.wait_for_settlement("a", DEALERS[1]);
-}
-
-#[test]
-#[should_panic(expected = "an order without dealers is refused among 65 dealers")]
-fn accept_an_order_without_dealers_after_the_admission_of_a_65th_dealer() {
-    let configuration = TestNetwork::default().configuration;
-    let order = NewOrder { dealers: Vec::new(), ..create_order("A", MILLION, Mode::Proven) };
-    for dealer_count in [64, 65] {
-        let mut spec = create_market_spec();
-        let dealers = Vec::from_iter(spec.members.extract_if(.., |member| member.role == MemberRole::Dealer));
-        spec.members.extend((0..dealer_count).map(|index| {
-            let id = format!("added-dealer-{index}");
-            Member { id: parse_member(&id), address: derive_test_keys(&id).address, ..dealers[0].clone() }
-        }));
-        let (market, client) = (spec.try_into().unwrap(), parse_member(CLIENT));
-
-        let result = validate_order(&configuration, &market, &client, &DealerLimits::default(), &order);
-
-        assert!(
-            result.is_ok(),
-            "an order without dealers is refused among {dealer_count} dealers: {result:?}"
-        );
-    }
 }

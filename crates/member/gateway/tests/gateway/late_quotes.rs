@@ -115,7 +115,7 @@ fn keep_the_best_quote_if_a_delay_starts_only_after_its_program_has_read_the_req
         envelope.peer == gateway && envelope.channel == Channel::GatewayRequest
     });
     let request_id = fixture.events.iter().find_map(|event| match &event.kind {
-        EventKind::Request(request) => Some(request.request_id),
+        EventKind::Request(request) if event.member.as_str() == DEALERS[1] => Some(request.request_id),
         _ => None,
     });
     let (member, prices) = (parse_member(DEALERS[1]), vec![fixture.get_bond().parse_price("99.5").unwrap()]);
@@ -592,6 +592,20 @@ fn trade_in_the_first_auction_beside_a_running_gateway_that_never_responds() {
     assert!(latency_ms < 4_500, "one gateway has delayed the order by several auctions");
 }
 
+/// A venue ignores an invalid funding, so this also stands for a gateway that forges each one.
+#[test]
+#[should_panic(expected = "one gateway has delayed the order by several auctions")]
+fn trade_in_the_first_auction_beside_a_dealer_that_never_funds_its_award() {
+    let mut fixture = Fixture::new_funded(1);
+    hold_messages(&mut fixture, |sender, envelope| {
+        *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+
+    let latency_ms = measure_trade_ms(&mut fixture, "a", DEALERS[0]);
+
+    assert!(latency_ms < 4_500, "one gateway has delayed the order by several auctions");
+}
+
 #[test]
 fn refuse_no_burst_beside_a_hung_program_directly_after_the_last_trade_of_an_overload() {
     let mut fixture = Fixture::new(1);
@@ -667,6 +681,23 @@ fn keep_the_best_quote_after_a_disk_loss_although_another_dealer_of_its_gateway_
 }
 
 #[test]
+fn trade_a_sent_quote_after_a_restart_although_a_silent_dealer_of_its_gateway_does_not_return() {
+    let mut fixture = Fixture::with_dealer_at_gateway(7, "dealer-2", DEALERS[1]).fund_members();
+    let poll = EventPoll { cursor: None, with_receipts: true, cached_heights: Vec::new() };
+    fixture.start_call("dealer-2", Call::PollEvents(poll));
+    let dealers = [DEALERS[1], "dealer-2"].map(parse_member).into();
+    fixture.start_order(&NewOrder { dealers, ..create_order("a", MILLION, Mode::Proven) });
+    fixture.run_for(500);
+    assert!(list_asked_dealers(&fixture).contains(&DEALERS[1]));
+
+    fixture.prices.remove(DEALERS[1]);
+    fixture.simulation.restart_node(get_gateway(DEALERS[1]));
+
+    let state = fixture.wait_for_state("a", OrderStatus::is_final);
+    assert!(matches!(state, OrderState::Traded(_)), "the sent quote has not traded: {state:?}");
+}
+
+#[test]
 fn repeat_no_auction_for_a_dealer_without_a_program_although_another_of_its_gateway_has_one() {
     let mut fixture = restart_gateway_with_absent_dealer(false);
     let dealers = [DEALERS[0], "dealer-2"].map(parse_member).into();
@@ -678,29 +709,36 @@ fn repeat_no_auction_for_a_dealer_without_a_program_although_another_of_its_gate
 }
 
 /// Returns whether an order trades that starts at `start_step` beside an unresponsive gateway. Earlier orders keep the leader in use.
-fn trade_beside_leader_that_delays_acknowledgements(start_step: u64) -> bool {
-    let (mut fixture, leader) = (Fixture::new_funded(1), get_decision_node(0, 0));
+///
+/// The leader also delays its answers to polls in `late_poll_steps`.
+fn trade_beside_leader_that_delays_acknowledgements(
+    seed: u64,
+    start_step: u64,
+    max_delay_ms: u64,
+    late_poll_steps: std::ops::Range<u64>,
+) -> bool {
+    let (mut fixture, leader) = (Fixture::new_funded(seed), get_decision_node(0, 0));
     fixture.send_call(CLIENT, Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] }).unwrap();
     measure_trade_ms(&mut fixture, "a", DEALERS[1]);
     fixture.prices.remove(DEALERS[0]);
     let (dealer, poll_rounds) = (get_gateway(DEALERS[0]), Rc::new(RefCell::new(Vec::new())));
-    for step in 0..150 {
+    for step in 0..150 * 450 / max_delay_ms {
         if step == start_step {
             fixture.start_order(&create_order("b", MILLION, Mode::Proven));
         } else if step + 4 < start_step && step % 4 == 0 {
             fixture.start_order(&create_order(&step.to_string(), MILLION / 10, Mode::Proven));
         }
-        let poll_rounds = poll_rounds.clone();
+        let (poll_rounds, is_poll_late) = (poll_rounds.clone(), late_poll_steps.contains(&step));
         // The leader answers polls at once, so that it is not replaced. Its delay grows with the gateway's timeout.
         let messages = hold_messages(&mut fixture, move |sender, envelope| {
             if let Ok(ToVenue::Poll { round, .. }) = envelope.decode() {
                 poll_rounds.borrow_mut().push(round);
             }
-            let is_late = matches!(envelope.decode(), Ok(ToMember::Acknowledgement { round, .. }) if !poll_rounds.borrow().contains(&round));
+            let is_late = matches!(envelope.decode(), Ok(ToMember::Acknowledgement { round, .. }) if is_poll_late || !poll_rounds.borrow().contains(&round));
             (step >= start_step && *sender == dealer && envelope.channel == Channel::ToVenue)
                 || (*sender == leader && is_late)
         });
-        fixture.run_for((50 + 15 * step).min(450));
+        fixture.run_for((50 + 15 * step).min(max_delay_ms));
         messages.borrow_mut().retain(|(sender, _)| *sender == leader);
         release_messages(&mut fixture, &messages);
     }
@@ -710,11 +748,24 @@ fn trade_beside_leader_that_delays_acknowledgements(start_step: u64) -> bool {
 
 #[test]
 fn trade_beside_a_gateway_that_never_responds_although_one_leader_delays_its_acknowledgements() {
-    assert!(trade_beside_leader_that_delays_acknowledgements(0));
+    for (seed, max_delay_ms) in (1..=4).map(|seed| (seed, 180)).chain((1..=16).map(|seed| (seed, 450))) {
+        let is_traded = trade_beside_leader_that_delays_acknowledgements(seed, 0, max_delay_ms, 0..0);
+        assert!(is_traded, "seed {seed}, max_delay_ms {max_delay_ms}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "one leader has made the order expire")]
 fn trade_beside_a_gateway_that_never_responds_although_one_leader_has_feigned_an_overload() {
-    assert!(trade_beside_leader_that_delays_acknowledgements(40), "one leader has made the order expire");
+    assert!(
+        trade_beside_leader_that_delays_acknowledgements(1, 40, 450, 0..0),
+        "one leader has made the order expire"
+    );
+}
+
+/// A known bug: the leader is replaced, but the overload is assumed for 30 s.
+#[test]
+#[should_panic(expected = "one leader has made the order expire")]
+fn trade_beside_a_gateway_that_never_responds_although_one_leader_also_delays_a_poll() {
+    let is_traded = trade_beside_leader_that_delays_acknowledgements(1, 40, 450, 38..41);
+    assert!(is_traded, "one leader has made the order expire");
 }

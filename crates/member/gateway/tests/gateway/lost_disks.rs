@@ -124,10 +124,10 @@ fn keep_the_reason_of_a_final_failure_on_an_older_disk() {
 }
 
 #[test]
-fn keep_a_failure_that_is_older_than_the_index_of_finished_orders() {
+fn keep_a_failure_that_only_the_table_has() {
     let mut fixture = Fixture::new_funded(7);
     (fixture.simulation)
-        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_batch_row_count(1));
     fixture.prices.clear();
     let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
     let [expected, _] = orders.each_ref().map(|order| {
@@ -140,7 +140,7 @@ fn keep_a_failure_that_is_older_than_the_index_of_finished_orders() {
     assert_eq!(fixture.submit_order(&other_order).unwrap_err().code, ErrorCode::Conflict);
 }
 
-fn list_failures(fixture: &mut Fixture) -> Vec<FailedOrder> {
+pub fn list_failures(fixture: &mut Fixture) -> Vec<FailedOrder> {
     let mut orders = Vec::<FailedOrder>::new();
     loop {
         let after_tag = orders.last().map(|order| order.tag);
@@ -153,7 +153,7 @@ fn list_failures(fixture: &mut Fixture) -> Vec<FailedOrder> {
 }
 
 /// Returns an order that expires when it is accepted.
-fn create_old_order(order_id: &str) -> NewOrder {
+pub fn create_old_order(order_id: &str) -> NewOrder {
     NewOrder { received_unix_ms: Some(0), ..create_order(order_id, MILLION, Mode::Proven) }
 }
 
@@ -392,7 +392,7 @@ fn keep_a_standbys_controls_from_a_halt_although_five_nodes_clocks_are_ahead() {
 }
 
 /// A standby reports an order as finally cancelled, and stops. Returns the order's failure at the replaced process.
-fn return_replaced_process(lost_disk_count: usize, register_delay_ms: u64) -> Failure {
+fn return_replaced_process(lost_disk_count: usize, delayed_channel: Channel, delay_ms: u64) -> Failure {
     let (mut fixture, gateway) = (Fixture::new_funded(19), get_gateway(CLIENT));
     fixture.set_venues_paused(true);
     fixture.submit_order(&create_long_order("a")).unwrap();
@@ -410,9 +410,9 @@ fn return_replaced_process(lost_disk_count: usize, register_delay_ms: u64) -> Fa
     fixture.run_for(100);
     fixture.events.clear();
 
-    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::Register);
+    fixture.simulation.set_message_filter(move |_, envelope| envelope.channel != delayed_channel);
     fixture.simulation.attach_process(gateway, primary);
-    fixture.run_for(register_delay_ms);
+    fixture.run_for(delay_ms);
     fixture.simulation.set_message_filter(|_, _| true);
     fixture.run_for(30_000);
 
@@ -422,12 +422,42 @@ fn return_replaced_process(lost_disk_count: usize, register_delay_ms: u64) -> Fa
 
 #[test]
 fn trade_no_finally_cancelled_order_in_a_replaced_process_that_has_not_read_its_copies() {
-    assert_eq!(return_replaced_process(5, 10_000), Failure::Cancelled);
+    assert_eq!(return_replaced_process(5, Channel::Register, 10_000), Failure::Cancelled);
 }
 
 #[test]
 fn trade_no_finally_cancelled_order_in_a_replaced_process_after_every_node_has_lost_its_disk() {
-    assert_eq!(return_replaced_process(16, 0), Failure::Expired);
+    assert_eq!(return_replaced_process(16, Channel::Register, 0), Failure::Expired);
+}
+
+#[test]
+fn trade_no_finally_cancelled_order_in_a_replaced_process_whose_header_precedes_the_lost_copies() {
+    assert_eq!(return_replaced_process(16, Channel::LedgerResponse, 10_000), Failure::Expired);
+}
+
+#[test]
+fn continue_the_orders_of_a_long_halt_in_which_ten_nodes_have_lost_their_disks() {
+    let mut fixture = Fixture::new_funded(24);
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("before")).unwrap();
+    fixture.run_for(3_000);
+    fixture.committee.set_halted(true);
+    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::Register);
+    let nodes = fixture.network.configuration.settlement_nodes;
+    nodes[..10].iter().for_each(|node| fixture.simulation.restart_node(*node));
+    fixture.run_for(30_000);
+    fixture.submit_order(&create_long_order("during")).unwrap();
+    fixture.run_for(30_000);
+
+    // The gateway reaches the new nodes later than the ledger resumes.
+    fixture.committee.set_halted(false);
+    fixture.run_for(5_000);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.set_venues_paused(false);
+
+    for order_id in ["before", "during"] {
+        fixture.wait_for_settlement(order_id, DEALERS[1]);
+    }
 }
 
 #[test]
@@ -642,4 +672,40 @@ fn send_little_from_an_idle_gateway_without_failures() {
 #[test]
 fn send_little_from_an_idle_gateway_with_twenty_failures() {
     check_idle_uplink(20);
+}
+
+#[test]
+fn overwrite_no_copy_from_a_deposed_replica() {
+    let (mut fixture, gateway) = (Fixture::new_funded(11), get_gateway(CLIENT));
+    let disk = fixture.simulation.copy_disk(gateway);
+    let deposed = fixture.simulation.detach_process(gateway);
+    fixture.simulation.restore_disk(gateway, disk);
+    fixture.simulation.restart_node(gateway);
+    let expected = set_kill_switch(&mut fixture, true);
+    let list_written_versions = |fixture: &mut Fixture| {
+        let messages = fixture.simulation.take_recorded_messages(Channel::Register).into_iter();
+        Vec::from_iter(messages.filter_map(|envelope| match envelope.decode() {
+            Ok(RegisterRequest::Put(value)) => Some(value.version),
+            _ => None,
+        }))
+    };
+    list_written_versions(&mut fixture);
+    fixture.run_for(3_000);
+    let successor_version = list_written_versions(&mut fixture).into_iter().max().unwrap();
+
+    // A deposed replica shares the lease, and can do anything but commit.
+    let sync_delay_ms = std::mem::replace(&mut fixture.simulation.conditions.sync_delay_ms, 60_000..=60_000);
+    fixture.simulation.attach_process(gateway, deposed);
+    let request =
+        GatewayRequest(vec![(1 << 40, Call::SetKillSwitch { member: parse_member(CLIENT), is_on: false })]);
+    fixture.simulation.send_message(
+        vireo_prover::testing::derive_test_key("api"),
+        vireo_protocol::wire::Envelope::new(gateway, &request),
+    );
+    fixture.run_for(15_000);
+
+    assert!(list_written_versions(&mut fixture).iter().all(|version| *version <= successor_version));
+    fixture.simulation.wipe_node(gateway);
+    fixture.simulation.conditions.sync_delay_ms = sync_delay_ms;
+    assert_eq!(read_controls_after_restart(&mut fixture), expected);
 }

@@ -193,6 +193,7 @@ impl Fixture {
             is_claim_allowed: false,
             expiry_ms: self.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + 60_000,
             min_quote_expiry_ms: 0,
+            value_date: None,
             funding: funding.clone(),
         };
         let (keys, network) = (derive_test_keys(FAULTY_CLIENT), &mut self.network);

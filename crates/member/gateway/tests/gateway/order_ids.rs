@@ -73,11 +73,11 @@ fn prefer_the_terms_on_the_ledger_to_those_on_an_old_disk() {
 }
 
 #[test]
-fn answer_for_a_trade_that_is_older_than_the_index_of_finished_orders() {
+fn answer_for_a_trade_that_only_the_table_has() {
     let mut fixture = Fixture::new_funded(2);
     fixture
         .simulation
-        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_batch_row_count(1));
     let orders = ["old", "new"].map(|order_id| create_order(order_id, MILLION, Mode::Proven));
     let [trade, _] = orders.each_ref().map(|order| {
         fixture.submit_order(order).unwrap();

@@ -215,6 +215,26 @@ fn refuse_invalid_orders_and_unauthorized_calls() {
 }
 
 #[test]
+fn report_the_time_for_which_orders_wait_for_notes() {
+    let mut fixture = Fixture::new(1);
+    fixture.deposit_notes(CLIENT, "USD", &[10 * MILLION]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION; 2]);
+    let read_total = |fixture: &Fixture, suffix: &str| {
+        let series = format!("vireo_gateway_order_seconds_{suffix}{{stage=\"notes\"}}");
+        crate::distributions::read_gauge(fixture.simulation.get_core(fixture.client_gateway), &series)
+    };
+
+    for order_id in ["first", "second"] {
+        fixture.submit_order(&create_order(order_id, MILLION, Mode::Proven)).unwrap();
+    }
+    assert_eq!(["count", "sum"].map(|suffix| read_total(&fixture, suffix)), [1.0, 0.0]);
+    fixture.wait_for_settlement("second", DEALERS[1]);
+
+    assert_eq!(read_total(&fixture, "count"), 2.0);
+    assert!(read_total(&fixture, "sum") > 0.0);
+}
+
+#[test]
 #[should_panic(expected = "the first order holds the only note")]
 fn trade_a_short_lived_order_while_a_small_one_is_open_on_the_only_note() {
     let mut fixture = Fixture::new_funded(1);

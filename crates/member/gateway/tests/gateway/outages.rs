@@ -1,6 +1,6 @@
 //! What a restart, a restore, a disconnection or a halt must not cost.
 
-use vireo_gateway::{api::*, find_match_notices};
+use vireo_gateway::{api::*, visit_match_notices};
 use vireo_protocol::{Event, Mode, rpc::LedgerRequest};
 
 use crate::{
@@ -8,6 +8,19 @@ use crate::{
     deadlines::create_long_order,
     fixture::*,
 };
+
+fn list_match_notices<'a>(
+    directory: &std::path::Path,
+    trades: impl IntoIterator<Item = &'a vireo_protocol::TradeEffects>,
+) -> Vec<(vireo_protocol::DecisionCertificate, vireo_market::messages::MatchNotice)> {
+    let mut notices = Vec::new();
+    let collect_notice = |certificate, notice| {
+        notices.push((certificate, notice));
+        false
+    };
+    visit_match_notices(directory, trades.into_iter().map(|trade| (trade, 0)), collect_notice).unwrap();
+    notices
+}
 
 fn list_failures(fixture: &mut Fixture, after_tag: Option<u64>) -> Vec<FailedOrder> {
     match fixture.send_call(CLIENT, Call::ListFailures { member: parse_member(CLIENT), after_tag }) {
@@ -113,7 +126,7 @@ fn check_quotes_after_outage(mode: Mode) {
             Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => Some(&**effects),
             _ => None,
         });
-        let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+        let notices = list_match_notices(&fixture.get_archive_directory(), trades);
         notices.iter().filter(|(_, notice)| notice.quotes.len() == DEALERS.len()).count()
     };
 
@@ -189,7 +202,7 @@ fn archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_fo
         Event::TradeSettled(effects) => Some(&**effects),
         _ => None,
     });
-    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    let notices = list_match_notices(&fixture.get_archive_directory(), trades);
     assert!(!notices.is_empty(), "the gateway stopped fetching the quotes");
 }
 
@@ -220,7 +233,7 @@ fn archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced
             Event::TradeSettled(effects) => Some(&**effects),
             _ => None,
         });
-        let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+        let notices = list_match_notices(&fixture.get_archive_directory(), trades);
         assert!(!notices.is_empty(), "the quotes are lost, with is_notice_lost {is_notice_lost}");
     }
 }
@@ -312,7 +325,7 @@ fn archive_the_quotes_of_a_claim_whose_coordinator_stops_during_a_partition_of_i
         _ => None,
     }));
     assert_eq!(trades.len(), 1);
-    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    let notices = list_match_notices(&fixture.get_archive_directory(), trades);
     assert!(!notices.is_empty(), "only the coordinator has kept the quotes");
 }
 
@@ -346,7 +359,7 @@ fn check_quotes_after_long_outage(run_outage: impl FnOnce(&mut Fixture)) {
         Event::TradeSettled(effects) => Some(&**effects),
         _ => None,
     });
-    let notices = find_match_notices(&fixture.get_archive_directory(), trades).unwrap();
+    let notices = list_match_notices(&fixture.get_archive_directory(), trades);
     assert!(!notices.is_empty(), "the venue has dropped the quotes");
 }
 

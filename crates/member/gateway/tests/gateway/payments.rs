@@ -14,7 +14,7 @@ use vireo_prover::{
 
 use crate::fixture::*;
 
-fn create_payment(payment_id: &str, action: PaymentAction) -> Call {
+pub fn create_payment(payment_id: &str, action: PaymentAction) -> Call {
     let payment = NewPayment {
         payment_id: payment_id.to_owned(),
         asset: "USD".parse().unwrap(),
@@ -24,7 +24,7 @@ fn create_payment(payment_id: &str, action: PaymentAction) -> Call {
     Call::SubmitPayment { member: parse_member(CLIENT), payment }
 }
 
-fn create_transfer(payment_id: &str, amount: u64) -> Call {
+pub fn create_transfer(payment_id: &str, amount: u64) -> Call {
     create_payment(payment_id, PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount })
 }
 
@@ -149,10 +149,9 @@ fn compare_a_repeated_id_with_its_event_after_a_wipe() {
 
     fixture.simulation.wipe_node(get_gateway(CLIENT));
     fixture.simulation.restart_node(get_gateway(CLIENT));
-    // The limit on finished orders does not apply to payments.
     fixture
         .simulation
-        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_max_finished_count(1));
+        .call_core(fixture.client_gateway, |core, _, _| core.get_core_mut().set_batch_row_count(1));
 
     let other_payee = PaymentAction::Transfer { payee: parse_member(DEALERS[1]), amount: 10 };
     for call in

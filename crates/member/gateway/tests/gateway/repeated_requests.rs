@@ -460,3 +460,22 @@ fn send_a_dealer_the_same_terms_for_every_lifetime_that_covers_a_full_attempt() 
         "the terms differ"
     );
 }
+
+/// The log cannot tell whether the quote has left before the restart.
+#[test]
+fn repeat_a_restored_quote_only_while_the_kill_switch_is_off() {
+    for is_on in [false, true] {
+        let (mut fixture, order) = create_signed_order();
+        assert_eq!(ask_dealer(&mut fixture, &order, 100, &["99"]), Ok(QuoteState::Sent));
+        restart_gateway(&mut fixture, false);
+        fixture.send_call(DEALER, Call::SetKillSwitch { member: parse_member(DEALER), is_on }).unwrap();
+        let messages = crate::dealer_funding::record_messages(&mut fixture);
+
+        send_request(&mut fixture, &order, get_decision_node(0, 0));
+        fixture.run_for(200);
+
+        let responses = &messages.borrow().responses;
+        let are_quotes = Vec::from_iter(responses.iter().map(|(_, response)| response.as_quote().is_some()));
+        assert_eq!(are_quotes, [!is_on]);
+    }
+}

@@ -107,6 +107,7 @@ fn trade_no_finally_failed_order_from_a_disk_that_renewed_its_lease_after_a_rest
 fn give_no_other_order_the_notes_of_an_attempt_from_before_a_restart() {
     const ORDER_COUNT: usize = 6;
     let mut fixture = Fixture::with_instruction_nodes(5);
+    fixture.discards_attempt_drafts.set(true);
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 40]);
     DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 40]));
     for round in 0..3 {
@@ -134,6 +135,39 @@ fn give_no_other_order_the_notes_of_an_attempt_from_before_a_restart() {
     let is_client_refusal =
         |event: &Event| matches!(event, Event::InstructionRefused { refusal: Refusal::InputSpent, .. });
     assert_eq!(fixture.count_events(is_client_refusal), 0);
+}
+
+#[test]
+fn give_no_other_order_the_notes_of_an_attempt_that_a_restart_continues() {
+    const GROUP_LENGTH: usize = 3;
+    let mut fixture = Fixture::with_instruction_nodes(5);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 40]);
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, BOND_ID, &[MILLION; 40]));
+    let provers = fixture.instruction_nodes.clone();
+    for round in 0..3 {
+        let mut order_ids = Vec::new();
+        let mut submit_group = |fixture: &mut Fixture, group: &str| {
+            for order_id in (0..GROUP_LENGTH).map(|index| format!("{group}-{round}-{index}")) {
+                fixture.submit_order(&create_order(&order_id, MILLION, Mode::Proven)).unwrap();
+                order_ids.push(order_id);
+            }
+            fixture.run_for(200);
+        };
+        provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
+        submit_group(&mut fixture, "matched");
+        fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::ToVenue);
+        submit_group(&mut fixture, "undelivered");
+        fixture.simulation.set_message_filter(|_, _| true);
+
+        restart_gateway(&mut fixture, 0);
+        submit_group(&mut fixture, "new");
+        fixture.run_for(1_300);
+        provers.iter().for_each(|prover| fixture.simulation.resume_node(*prover));
+
+        order_ids.iter().for_each(|order_id| drop(fixture.wait_for_settlement(order_id, DEALERS[1])));
+    }
+
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (9 * GROUP_LENGTH, 0));
 }
 
 fn create_dealer_outage() -> Fixture {
@@ -183,11 +217,13 @@ fn repeat_no_auction_on_one_members_report_of_a_dealers_recent_outage() {
     fixture.wait_for_failure("b");
     let liars = [0, 1].map(|venue| get_decision_node(venue, 6));
     fixture.simulation.set_message_filter(move |sender, envelope| {
-        if let (true, Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(mut dealers) })) =
-            (liars.contains(sender), envelope.decode())
+        if let (
+            true,
+            Ok(ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(mut dealers) }),
+        ) = (liars.contains(sender), envelope.decode())
         {
             dealers.iter_mut().for_each(|silent| silent.duration_ms = 0);
-            let message = ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers) };
+            let message = ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(dealers) };
             *envelope = Envelope::new(envelope.peer, &message);
         }
         true
@@ -306,6 +342,7 @@ fn trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarte
 fn resume_restored_orders_by_deadline() {
     const ORDER_COUNT: usize = 40;
     let mut fixture = Fixture::new(8);
+    fixture.discards_attempt_drafts.set(true);
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; ORDER_COUNT]);
     fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::ToVenue);
     for index in 0..ORDER_COUNT {
@@ -325,4 +362,34 @@ fn resume_restored_orders_by_deadline() {
     fixture.run_until(|fixture| list_requested_indexes(fixture).len() >= 4 * DEALERS.len());
     let indexes = list_requested_indexes(&fixture);
     assert!(indexes.iter().all(|index| *index < ORDER_COUNT / 4), "{indexes:?}");
+}
+
+#[test]
+fn start_all_restored_orders_at_once_and_refuse_no_new_one_after_a_takeover() {
+    const ORDER_COUNT: usize = 40;
+    let mut fixture = Fixture::new(8);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 2 * ORDER_COUNT]);
+    fixture.prices.clear();
+    fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::ToVenue);
+    let submit_orders = |fixture: &mut Fixture, indexes: std::ops::Range<usize>| {
+        indexes.for_each(|index| _ = fixture.submit_order(&create_long_order(&index.to_string())).unwrap())
+    };
+    submit_orders(&mut fixture, 0..ORDER_COUNT);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(500);
+    fixture.simulation.set_message_filter(|_, _| true);
+
+    fixture.is_takeover.set(true);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    submit_orders(&mut fixture, ORDER_COUNT..3 * ORDER_COUNT / 2);
+    // Restored orders start with the next header, which arrives late unless the gateway has an event in its block.
+    fixture.submit_deposit(CLIENT, BOND_ID, &[MILLION]);
+    submit_orders(&mut fixture, 3 * ORDER_COUNT / 2..2 * ORDER_COUNT);
+    fixture.run_for(300);
+
+    let references = fixture.events.iter().filter_map(|event| match &event.kind {
+        EventKind::Request(request) => Some(&request.reference),
+        _ => None,
+    });
+    assert_eq!(std::collections::BTreeSet::from_iter(references).len(), 2 * ORDER_COUNT);
 }

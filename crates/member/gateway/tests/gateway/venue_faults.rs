@@ -1,6 +1,9 @@
 //! A slow venue or a second path excludes no client, but the reuse of a traded order's id does.
 
+mod dealer_outages;
 mod lying_members;
+mod saturated_dealer;
+mod saturation;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -28,6 +31,7 @@ fn count_requests(fixture: &Fixture) -> usize {
 #[test]
 fn keep_quoting_to_a_client_whose_later_attempts_the_ledger_refuses() {
     let mut fixture = Fixture::new_funded(1);
+    fixture.discards_attempt_drafts.set(true);
 
     for index in 0..5 {
         // `DEALERS[0]` wins the first attempt, and `DEALERS[1]` the one after the restart.

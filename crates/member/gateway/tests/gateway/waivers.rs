@@ -12,6 +12,7 @@ use vireo_prover::testing::{BOND_ID, derive_test_key};
 
 use crate::{
     deadlines::create_long_order,
+    failed_matches::count_requests,
     fixture::*,
     late_quotes::{hold_messages, hold_venue_messages, release_messages},
     venue_lists::set_venues,
@@ -77,12 +78,12 @@ fn keep_the_best_quote_although_two_members_report_it_overdue() {
         let counter = waiver_count.clone();
         fixture.simulation.set_message_filter(move |sender, envelope| {
             counter.update(|count| count + usize::from(matches!(envelope.decode(), Ok(ToVenue::Waivers(_)))));
-            if let Ok(ToMember::Acknowledgement { round, credit, .. }) = envelope.decode()
+            if let Ok(ToMember::Acknowledgement { round, credit, load, .. }) = envelope.decode()
                 && liars.contains(sender)
             {
                 let silence = SilentDealer { dealer: derive_test_key(DEALERS[1]), duration_ms: 60_000 };
                 let message =
-                    ToMember::Acknowledgement { round, credit, silent_dealers: Some(vec![silence; 5]) };
+                    ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(vec![silence; 5]) };
                 *envelope = Envelope::new(envelope.peer, &message);
             }
             !(liars.contains(sender) && envelope.peer == gateway)
@@ -146,6 +147,71 @@ fn keep_the_best_quote_of_a_short_lived_order_whose_funding_takes_seconds() {
     release_messages(&mut fixture, &fundings);
 
     fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+/// Returns as the third attempt of the order "a" reaches the best dealer, whose responses have been late for the first two.
+/// The rival's quotes have won those and expired. Its third has a worse price and the default lifetime.
+fn expire_two_attempts(fixture: &mut Fixture, lifetime_ms: u64) {
+    let set_rival_lifetime = |fixture: &mut Fixture, quote_lifetime_ms| {
+        let limits = DealerLimits { quote_lifetime_ms, ..Default::default() };
+        let call = Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits };
+        fixture.send_call(DEALERS[0], call).unwrap();
+    };
+    set_rival_lifetime(fixture, Some(2_000));
+    let usual_price = fixture.prices.insert(DEALERS[0], "99").unwrap();
+    fixture.start_order(&create_short_order("a", lifetime_ms));
+    for attempt_count in 1..=2 {
+        let responses = hold_messages(fixture, |sender, envelope| {
+            *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Responses(_)))
+        });
+        fixture.run_for(2_300);
+        if attempt_count == 2 {
+            set_rival_lifetime(fixture, None);
+            fixture.prices.insert(DEALERS[0], usual_price);
+        }
+        release_messages(fixture, &responses);
+        fixture.run_until(|fixture| count_requests(fixture, DEALERS[1], "a") > attempt_count);
+    }
+}
+
+#[test]
+fn keep_the_best_quote_whose_funding_takes_seconds_after_two_expired_attempts() {
+    check_slow_funding_after_two_expired_attempts(30_000);
+}
+
+#[test]
+#[should_panic(expected = "a worse quote has won")]
+fn keep_the_best_quote_whose_funding_takes_seconds_in_a_last_attempt_after_two_expired_ones() {
+    check_slow_funding_after_two_expired_attempts(15_000);
+}
+
+fn check_slow_funding_after_two_expired_attempts(lifetime_ms: u64) {
+    let mut fixture = Fixture::new_funded(7);
+    expire_two_attempts(&mut fixture, lifetime_ms);
+    let fundings = hold_messages(&mut fixture, |sender, envelope| {
+        *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+    fixture.run_for(2_500);
+    assert!(!fundings.borrow().is_empty(), "the best dealer has no award");
+    assert_eq!(fixture.count_trades(), 0, "a worse quote has won");
+
+    release_messages(&mut fixture, &fundings);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}
+
+#[test]
+fn trade_with_the_rival_of_a_dealer_that_ignores_its_awards_after_two_expired_attempts() {
+    let mut fixture = Fixture::new_funded(7);
+    expire_two_attempts(&mut fixture, 30_000);
+
+    hold_messages(&mut fixture, |sender, envelope| {
+        *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    let request_count = count_requests(&fixture, DEALERS[1], "a");
+    assert!(request_count <= 4, "request_count {request_count}");
 }
 
 #[test]

@@ -1,18 +1,21 @@
 //! semt.002 holdings reports and sese.025 settlement confirmations.
 
-use std::io::{self, Write};
+use std::{
+    collections::HashSet,
+    io::{self, Write},
+};
 
 use vireo_crypto::PublicKey;
 use vireo_market::{Asset, Market};
-use vireo_protocol::{AssetId, Side};
+use vireo_protocol::{AssetId, Nullifier, Party, Side};
 
 use super::{
     SCHEME_NAME, compute_statement_id, format_account_id, format_owner_reference, get_direction_code,
     writer::{XmlWriter, count_digits},
 };
 use crate::{
-    AssetFormat, BlockTime, OrderIds, Statement, Trade, TradeLine, TradeState, format::format_reference,
-    format_time,
+    AssetFormat, BlockTime, Obligation, ObligationState, OrderIds, Statement, Trade, TradeLine, TradeState,
+    format::format_reference, format_time,
 };
 
 /// The `totalDigits` of a percentage price.
@@ -63,9 +66,19 @@ pub fn write_holdings_report(statement: &Statement, market: &Market, output: imp
 /// One settled line of a bond trade.
 pub struct BondSettlement<'a> {
     account: &'a PublicKey,
-    trade: &'a Trade,
+    trade: SettledTrade<'a>,
     line: &'a TradeLine,
     line_number: u16,
+}
+
+#[derive(Clone, Copy)]
+struct SettledTrade<'a> {
+    nullifier: Nullifier,
+    party: Party,
+    counterparty: &'a PublicKey,
+    lines: &'a [TradeLine],
+    /// `None` for a netted trade that was booked before the statement's period.
+    accepted: Option<BlockTime>,
     settled: BlockTime,
 }
 
@@ -75,21 +88,35 @@ impl BondSettlement<'_> {
     }
 }
 
+fn list_settled_trades(statement: &Statement) -> impl Iterator<Item = SettledTrade<'_>> {
+    let trades = statement.trades.iter().filter_map(|trade| {
+        let Trade { nullifier, party, ref counterparty, ref lines, accepted, state, .. } = *trade;
+        let TradeState::Settled(settled) = state else { return None };
+        Some(SettledTrade { nullifier, party, counterparty, lines, accepted: Some(accepted), settled })
+    });
+    let booked: HashSet<_> =
+        statement.trades.iter().filter(|trade| trade.is_netted).map(|trade| trade.nullifier).collect();
+    let earlier_obligations =
+        statement.obligations.iter().filter(move |obligation| !booked.contains(&obligation.nullifier));
+    trades.chain(earlier_obligations.filter_map(|obligation| {
+        let Obligation { nullifier, party, ref counterparty, ref lines, state, .. } = *obligation;
+        let ObligationState::Settled(settled) = state else { return None };
+        Some(SettledTrade { nullifier, party, counterparty, lines, accepted: None, settled })
+    }))
+}
+
 pub fn list_bond_settlements<'a>(statement: &'a Statement, market: &Market) -> Vec<BondSettlement<'a>> {
-    let mut settlements = Vec::new();
-    for trade in &statement.trades {
-        let TradeState::Settled(settled) = trade.state else { continue };
+    let (account, mut settlements) = (&statement.account, Vec::new());
+    for trade in list_settled_trades(statement) {
         let lines = trade.lines.iter().zip(1..).filter(|(line, _)| {
             is_bond(market, &line.assets.traded_asset)
                 && matches!(market.get_asset(&line.assets.cash_asset), Some(Asset::Currency(_)))
         });
-        let account = &statement.account;
         settlements.extend(lines.map(|(line, line_number)| BondSettlement {
             account,
             trade,
             line,
             line_number,
-            settled,
         }));
     }
     settlements
@@ -102,12 +129,12 @@ pub fn write_settlement_confirmation(
     order_ids: &OrderIds,
     output: impl Write,
 ) -> io::Result<()> {
-    let BondSettlement { account, trade, line, settled, .. } = *settlement;
+    let BondSettlement { account, trade, line, .. } = *settlement;
     let bond = AssetFormat::from_id(market, &line.assets.traded_asset)?;
     let currency = AssetFormat::from_id(market, &line.assets.cash_asset)?;
     let is_buyer = line.get_side(trade.party) == Side::Buy;
     let (seller, buyer) =
-        if is_buyer { (&trade.counterparty, account) } else { (account, &trade.counterparty) };
+        if is_buyer { (trade.counterparty, account) } else { (account, trade.counterparty) };
     let order_id = order_ids.get(&trade.nullifier);
     let owner_reference = order_id.and_then(|order_id| format_owner_reference(order_id));
     let price = (market.get_instrument_by_assets(&line.assets).zip(line.pricing))
@@ -121,9 +148,11 @@ pub fn write_settlement_confirmation(
             writer.write_text("Pmt", "APMT")
         })?;
         writer.write_group("TradDtls", |writer| {
-            writer.write_text("TradDt/Dt/DtTm", &format_time(trade.accepted.wall_time_ms))?;
+            if let Some(accepted) = trade.accepted {
+                writer.write_text("TradDt/Dt/DtTm", &format_time(accepted.wall_time_ms))?;
+            }
             writer.write_text("SttlmDt/Dt/Dt", &line.settlement_date.to_string())?;
-            writer.write_text("FctvSttlmDt/Dt/DtTm", &format_time(settled.wall_time_ms))?;
+            writer.write_text("FctvSttlmDt/Dt/DtTm", &format_time(trade.settled.wall_time_ms))?;
             if let Some(price) = &price {
                 writer.write_group("DealPric", |writer| {
                     writer.write_text("Tp/Yldd", "false")?;

@@ -90,6 +90,9 @@ fn validate_every_message_against_its_schema() {
     for member in ["client-0", "dealer-0", "dealer-1"] {
         validate_messages(&write_files(&fixture, &fixture.create_statement(member, 0), fixture.get_market()));
     }
+    // These confirmations have no trade date, since the bookings precede the period.
+    let netted = crate::netting::create_netted_day();
+    validate_messages(&write_files(&netted, &netted.create_statement("member-0", 2), netted.get_market()));
 }
 
 #[test]

@@ -2,4 +2,5 @@
 
 mod files;
 mod fixture;
+mod netting;
 mod statements;

@@ -149,7 +149,10 @@ fn continue_from_a_checkpoint_as_from_the_first_receipt() {
         first.create_checkpoint().write_file(&path, network_id).unwrap();
 
         let checkpoint = Checkpoint::read_file(&path, network_id).unwrap();
-        let mut second = StatementBuilder::from_checkpoint(&viewer, market, checkpoint, closing).unwrap();
+        let mut second = StatementBuilder::new(&viewer, market, checkpoint.get_block(), closing)
+            .unwrap()
+            .with_checkpoint(checkpoint)
+            .unwrap();
         second.apply_receipts(&receipts[second.get_next_sequence() as usize..]).unwrap();
 
         assert_eq!(second.finish().unwrap(), fixture.create_statement("client-0", height), "height {height}");
@@ -157,7 +160,8 @@ fn continue_from_a_checkpoint_as_from_the_first_receipt() {
 
     let (checkpoint, other_viewer) =
         (Checkpoint::read_file(&path, network_id).unwrap(), create_viewer("dealer-0"));
-    let result = StatementBuilder::from_checkpoint(&other_viewer, market, checkpoint, closing);
+    let result =
+        StatementBuilder::new(&other_viewer, market, closing, closing).unwrap().with_checkpoint(checkpoint);
     assert!(matches!(result, Err(StatementError::WrongCheckpoint { .. })));
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replacen("AAAA", "AAAB", 1)).unwrap();
     assert!(

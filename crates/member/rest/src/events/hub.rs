@@ -22,7 +22,7 @@ use crate::{
     model::{EventBody, Order, Quote, QuoteRequest},
 };
 
-/// For all members together. A package counts once for each of its lines.
+/// For all members together. A package counts once for each of its lines, and a set for each of its obligations.
 const MAX_RETAINED_LINES: usize = 1 << 17;
 
 struct QueuedEvent {
@@ -57,15 +57,23 @@ impl Queue {
             .then_some(EventCursor { sequence: self.first_sequence + index as u64, ..core_cursor })
     }
 
-    /// Moves a reader's `cursor` back to the oldest earlier request whose auction is still open, if there is one.
-    pub fn include_open_requests(&self, cursor: EventCursor) -> EventCursor {
-        let now = Instant::now();
-        let recent_events =
-            self.events.iter().enumerate().rev().take_while(|(_, event)| now < event.deadline);
-        let sequence = recent_events
-            .filter(|(_, event)| matches!(*event.body, EventBody::Request(_)))
-            .map(|(index, _)| self.first_sequence + index as u64)
-            .fold(cursor.sequence, u64::min);
+    /// Moves a reader's `cursor` back to the oldest earlier request whose auction is still open, or to as recent a quote
+    /// event, which no replay has. After a start, all events count as recent for as long as programs reconnect.
+    ///
+    /// The reader had the ledger events below `ledger_sequence` before its replay, and so the `matched` that precedes a trade's.
+    pub fn include_recent_events(&self, cursor: EventCursor, ledger_sequence: u64) -> EventCursor {
+        let (now, mut sequence, mut is_successor_read) = (Instant::now(), cursor.sequence, false);
+        for (index, event) in
+            self.events.iter().enumerate().rev().take_while(|(_, event)| now < event.deadline)
+        {
+            if matches!(
+                (&*event.body, is_successor_read),
+                (EventBody::Request(_), _) | (EventBody::Quote(_), false)
+            ) {
+                sequence = sequence.min(self.first_sequence + index as u64);
+            }
+            is_successor_read = event.body.get_ledger_sequence().is_some_and(|other| other < ledger_sequence);
+        }
         EventCursor { sequence, ..cursor }
     }
 
@@ -222,6 +230,7 @@ fn count_lines(kind: &EventKind) -> usize {
         EventKind::Order(OrderStatus { state: OrderState::Matched { quotes, .. }, .. }) => {
             quotes.iter().map(|quote| quote.prices.len()).sum()
         }
+        EventKind::Obligations(update) => update.nullifiers.len(),
         _ => 1,
     };
     line_count.max(1)
@@ -245,5 +254,41 @@ fn create_body(market: &Market, event: MemberEvent) -> Option<EventBody> {
             Some(EventBody::Quote(Quote::new(request_id, state).with_cover_prices(market, &cover_prices)))
         }
         EventKind::Payment { update, .. } => Some(EventBody::from_payment(market, *update?)),
+        EventKind::Obligations(update) => Some(EventBody::Obligation(update.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_gateway::api::{ObligationStep, ObligationUpdate, QuoteState};
+
+    use super::*;
+
+    /// The queue has three pairs of a `matched` and a ledger event, and only the last two pairs are recent.
+    #[test]
+    fn resume_after_a_replay_at_the_oldest_recent_quote_event_that_the_reader_lacks() {
+        let create_event = |sequence: u64| {
+            let update = ObligationUpdate {
+                sequence: sequence / 2,
+                height: 1,
+                wall_time_ms: 0,
+                step: ObligationStep::Settled,
+                is_own_set: false,
+                nullifiers: Vec::new(),
+            };
+            let body = match sequence % 2 {
+                0 => EventBody::Quote(Quote::new(Default::default(), QuoteState::Matched)),
+                _ => EventBody::Obligation(update.into()),
+            };
+            let deadline = Instant::now() + Duration::from_secs(if sequence < 2 { 0 } else { 3_600 });
+            QueuedEvent { sequence, deadline, body: Arc::new(body) }
+        };
+        let start = EventCursor { epoch: 1, sequence: 0 };
+        let queue = Queue { start, first_sequence: 0, events: (0..6).map(create_event).collect() };
+
+        let end = EventCursor { sequence: 6, ..start };
+        let sequences = [0, 1, 2, 3].map(|sequence| queue.include_recent_events(end, sequence).sequence);
+
+        assert_eq!(sequences, [2, 2, 4, 6]);
     }
 }

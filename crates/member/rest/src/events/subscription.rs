@@ -21,6 +21,8 @@ pub(crate) struct Subscription {
     cursor: Cursor,
     /// Where the replay in progress ends.
     replay_end: Option<Cursor>,
+    /// The ledger sequence at which it has started.
+    replay_start_sequence: u64,
 }
 
 impl Subscription {
@@ -36,7 +38,7 @@ impl Subscription {
             Some((cursor, _)) => cursor,
             None => service.hub.read_end_cursor(&identity.member).await?,
         };
-        Ok(Self { service, identity, queue, cursor, replay_end: None })
+        Ok(Self { service, identity, queue, cursor, replay_end: None, replay_start_sequence: 0 })
     }
 
     pub fn format_cursor(&self) -> String {
@@ -70,6 +72,7 @@ impl Subscription {
                     self.resolve_tag_alias().await?;
                 }
                 (self.cursor.live, self.replay_end) = (None, Some(end));
+                self.replay_start_sequence = self.cursor.ledger_sequence;
                 continue;
             };
             let mut events = self.replay_events(&end, max_count).await?;
@@ -95,7 +98,8 @@ impl Subscription {
 
     /// Gives `last_event` a live cursor, since a reader that resumes from any other starts a new replay.
     fn finish_replay(&mut self, end: &Cursor, last_event: Option<&mut Event>) {
-        self.cursor.live = end.live.map(|live| self.queue.borrow().include_open_requests(live));
+        self.cursor.live =
+            end.live.map(|live| self.queue.borrow().include_recent_events(live, self.replay_start_sequence));
         self.replay_end = None;
         if let Some(event) = last_event {
             event.cursor = self.format_cursor();
@@ -178,8 +182,10 @@ impl Subscription {
         let market = &self.service.get_market();
         let trades = page.updates.into_iter().map(|update| EventBody::from_trade(market, update));
         let payments = page.payments.into_iter().map(|update| EventBody::from_payment(market, update));
+        let obligations = page.obligations.into_iter().map(|update| EventBody::Obligation(update.into()));
         let mut bodies: Vec<_> = trades
             .chain(payments)
+            .chain(obligations)
             .filter(|body| body.get_ledger_sequence() < Some(end.ledger_sequence))
             .collect();
         bodies.sort_by_key(EventBody::get_ledger_sequence);

@@ -111,7 +111,10 @@ async fn admit_request(
         service.client.get_supply(0).await?;
         service.is_ready.store(true, Ordering::Release);
     }
-    run_within_budget(&service.budget, &service.operator, request, next).await
+    run_within_budget(&service.budget, &service.operator, request, async |request| {
+        Ok(next.run(request).await)
+    })
+    .await
 }
 
 impl From<IssuerClientError> for Error {
@@ -125,7 +128,8 @@ impl From<IssuerClientError> for Error {
                 | IssuerError::UnknownTerms(_)
                 | IssuerError::AlreadyDecided(_)
                 | IssuerError::OtherReference(..) => ErrorCode::Conflict,
-                IssuerError::SupplyExceeded(_) => ErrorCode::Refused,
+                IssuerError::SupplyExceeded(_) | IssuerError::MemberFrozen(_) => ErrorCode::Refused,
+                IssuerError::KeyReplaced => ErrorCode::Unavailable,
                 IssuerError::Busy => ErrorCode::Overloaded,
             },
             IssuerClientError::HeightNotReached(_) => ErrorCode::HeightNotReached,

@@ -115,11 +115,17 @@ pub(super) struct Withdrawal {
     /// Null for a withdrawal from before the network adopted rules 2, which takes no decision.
     #[schema(required)]
     status: Option<WithdrawalStatus>,
+    /// Whether the member is frozen now, so that the withdrawal cannot be approved.
+    is_member_frozen: bool,
 }
 
 impl Withdrawal {
     pub fn new(market: &Market, movement: api::Movement) -> Result<Self> {
-        Ok(Self { status: movement.status.map(Into::into), movement: Movement::new(market, movement)? })
+        Ok(Self {
+            status: movement.status.map(Into::into),
+            is_member_frozen: movement.is_member_frozen,
+            movement: Movement::new(market, movement)?,
+        })
     }
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct Balance {
     reserved: String,
     /// What pending claims deliver if they settle.
     incoming: String,
-    /// What pending claims hold in escrow, and refund if they are rejected.
+    /// What pending claims and tendered sets of obligations hold in escrow. It returns unless they settle.
     outgoing: String,
 }
 

@@ -9,7 +9,7 @@ use vireo_market::Market;
 use vireo_protocol::Nullifier;
 use vireo_reports::{AssetFormat, format_time, get_account_name};
 
-use super::{Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
+use super::{ObligationEvent, Order, Progress, Quote, QuoteRequest, Trade, mirror_enum};
 
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -61,7 +61,7 @@ pub(crate) struct TradeEvent {
     order_alias: Option<OrderAlias>,
     #[serde(flatten)]
     pub progress: Progress,
-    /// Present in the first event of each trade, whose status is `pending` or, for a proven trade, `settled`.
+    /// Present in the first event of each trade, whose status is `pending`, `settled` or `booked`.
     #[serde(skip_serializing_if = "Option::is_none")]
     trade: Option<Trade>,
 }
@@ -134,6 +134,8 @@ pub(crate) enum EventBody {
     Trade(TradeEvent),
     /// A deposit, transfer or withdrawal has changed the member's balances. Durable.
     Payment(PaymentEvent),
+    /// To both parties, for each ledger step of netted trades after their booking. Durable.
+    Obligation(ObligationEvent),
     /// Sent on a WebSocket when it opens and while it is idle.
     Heartbeat,
 }
@@ -191,6 +193,7 @@ impl EventBody {
             Self::Trade(TradeEvent { entry, .. }) | Self::Payment(PaymentEvent { entry, .. }) => {
                 Some(entry.sequence)
             }
+            Self::Obligation(event) => Some(event.sequence),
             _ => None,
         }
     }

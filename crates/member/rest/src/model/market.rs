@@ -16,11 +16,18 @@ pub(crate) struct Member {
     pub role: Role,
     /// A suspended member can neither order nor quote.
     pub is_suspended: bool,
+    /// A frozen member can neither trade, pay, withdraw nor receive a transfer.
+    pub is_frozen: bool,
 }
 
-impl From<&vireo_market::Member> for Member {
-    fn from(member: &vireo_market::Member) -> Self {
-        Self { member_id: member.id.to_string(), role: member.role.into(), is_suspended: member.is_suspended }
+impl Member {
+    pub fn new(member: &vireo_market::Member, is_frozen: bool) -> Self {
+        Self {
+            member_id: member.id.to_string(),
+            role: member.role.into(),
+            is_suspended: member.is_suspended,
+            is_frozen,
+        }
     }
 }
 
@@ -31,6 +38,8 @@ pub(crate) struct Status {
     pub role: Role,
     /// A suspended member can neither order nor quote.
     pub is_suspended: bool,
+    /// A frozen member can neither trade, pay, withdraw nor receive a transfer.
+    pub is_frozen: bool,
     pub network_id: String,
     /// The latest block up to which the gateway has verified that it lacks no event.
     pub complete: Block,
@@ -87,6 +96,8 @@ pub(crate) struct Instrument {
     /// An order without a `limit_price` trades at most this far from `reference_price`, to its disadvantage.
     #[schema(required)]
     pub collar_percent: Option<String>,
+    /// The business days to the value date of a netted order with the `regular` tenor.
+    pub settlement_days: u8,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bond: Option<BondTerms>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -122,6 +133,7 @@ impl Instrument {
             price_digits: instrument.get_price_digits(),
             reference_price: reference.map(|reference| instrument.format_price(reference.encoded_price)),
             collar_percent: reference.map(|reference| reference.collar_percent.to_string()),
+            settlement_days: market.get_settlement_days(&instrument.id),
             bond,
             base_currency,
         }

@@ -4,20 +4,26 @@
 
 mod account;
 mod controls;
+mod credit;
 mod events;
 mod market;
+mod obligations;
 mod orders;
 mod quotes;
 mod reports;
+mod users;
 
 pub(crate) use account::*;
 pub(crate) use controls::*;
+pub(crate) use credit::*;
 pub(crate) use events::*;
 pub(crate) use market::*;
+pub(crate) use obligations::*;
 pub(crate) use orders::*;
 pub(crate) use quotes::*;
 pub(crate) use reports::*;
 use serde::Serialize;
+pub(crate) use users::*;
 use utoipa::ToSchema;
 use vireo_gateway::api;
 use vireo_market::{Instrument as ListedInstrument, InstrumentId, Market};

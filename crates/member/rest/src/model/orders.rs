@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use vireo_gateway::api::{self, Failure, OrderState, TradeStage};
-use vireo_market::{Currency, Date, InstrumentId, Market, MemberId, ReferenceValue, invert_side};
+use vireo_gateway::api::{self, Failure, OrderMode, OrderState, TradeStage};
+use vireo_market::{Currency, Date, InstrumentId, Market, MemberId, ReferenceValue, Tenor, invert_side};
 use vireo_protocol::Nullifier;
 
 use super::{Block, Price, Receipt, find_instrument, mirror_enum, parse_price};
@@ -13,11 +13,17 @@ mirror_enum!(
     /// Always the client's side, also in what a dealer receives.
     Side = vireo_protocol::Side { Buy, Sell }
 );
-mirror_enum!(
-    /// An `optimistic` trade is a claim that settles after the challenge window. A `proven` one settles at once.
-    Mode = vireo_protocol::Mode { Optimistic, Proven }
-);
 mirror_enum!(Party = vireo_protocol::Party { Client, Dealer });
+
+/// An `optimistic` trade is a claim that settles after the challenge window. A `proven` one settles at once. A `netted`
+/// one needs credit instead of holdings, and is booked as an obligation that settles net on its value date.
+#[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Mode {
+    Optimistic,
+    Proven,
+    Netted,
+}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -52,12 +58,17 @@ pub(crate) struct NewOrder {
     dealers: Option<Vec<MemberId>>,
     /// The default is `proven`.
     mode: Option<Mode>,
+    /// The value date of a `netted` order: `T+0` to `T+5`, or `regular` for the instrument's `settlement_days`. It must
+    /// agree with a stated `settlement_date`. With neither, it is `regular`.
+    #[schema(value_type = Option<String>)]
+    tenor: Option<Tenor>,
     /// 2 sends the order to two venues at once. The default is 1.
     #[schema(minimum = 1, maximum = 2)]
     path_count: Option<u8>,
     /// Free text that the dealers see.
     reference: Option<String>,
-    /// With a date, the order is refused or fails rather than trade for another. The default is the market's.
+    /// With a date, the order is refused or fails rather than trade for another. The default is the market's, or that
+    /// of the tenor. Only a `netted` order can state a later one.
     #[schema(value_type = Option<String>, format = Date)]
     settlement_date: Option<Date>,
     /// How long after its acceptance the order may trade. The default is four times `quote_timeout_ms` plus 26000, and
@@ -113,13 +124,21 @@ impl NewOrder {
                 "dealers must not be empty; omit it to ask every dealer",
             ));
         }
+        let mode = match (self.mode.unwrap_or(Mode::Proven), self.tenor) {
+            (Mode::Netted, tenor) => OrderMode::Netted(tenor),
+            (_, Some(tenor)) => {
+                return Err(Error::for_field("tenor", format!("{tenor} requires mode netted")));
+            }
+            (Mode::Optimistic, None) => OrderMode::Optimistic,
+            (Mode::Proven, None) => OrderMode::Proven,
+        };
         let lines = self.lines.into_iter().enumerate().map(|(index, line)| line.parse(market, index));
         Ok(api::NewOrder {
             order_id: self.order_id,
             reference: self.reference.unwrap_or_default(),
             lines: lines.collect::<Result<_>>()?,
             dealers: self.dealers.unwrap_or_default(),
-            mode: self.mode.unwrap_or(Mode::Proven).into(),
+            mode,
             path_count: self.path_count.unwrap_or(1),
             settlement_date: self.settlement_date,
             lifetime_ms: self.lifetime_ms,
@@ -140,6 +159,7 @@ impl NewOrder {
 /// - `challenged`: the venue must defend the claim by its response deadline.
 /// - `defended`: the challenge failed, so the claim settles at its challenge deadline.
 /// - `settled`: final.
+/// - `booked`: final, and no settlement. The netted trade is an obligation until its value date.
 /// - `rejected`: final. The claim lost its challenge, and both sides were refunded.
 /// - `failed`: there is no trade. It is provisional until the order's `is_final` is true.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
@@ -151,6 +171,7 @@ pub(crate) enum OrderStatus {
     Challenged,
     Defended,
     Settled,
+    Booked,
     Rejected,
     Failed,
 }
@@ -162,6 +183,7 @@ pub(crate) enum OrderStatus {
 /// - `expired`: the order's lifetime ended before an auction had an outcome.
 /// - `cancelled`: the member cancelled the order, or turned its kill switch on.
 /// - `quote_timeout`: there was no trade, and a dealer did not answer within the quote timeout.
+/// - `credit_limit`: no dealer of the netted order has room under the member's credit limits.
 /// - `challenge_upheld`: no valid evidence arrived by the response deadline.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -173,6 +195,7 @@ pub(crate) enum Reason {
     Expired,
     Cancelled,
     QuoteTimeout,
+    CreditLimit,
     ChallengeUpheld,
 }
 
@@ -186,6 +209,7 @@ impl From<Failure> for Reason {
             Failure::Expired => Self::Expired,
             Failure::Cancelled => Self::Cancelled,
             Failure::QuoteTimeout => Self::QuoteTimeout,
+            Failure::CreditLimit => Self::CreditLimit,
         }
     }
 }
@@ -243,6 +267,7 @@ impl From<TradeStage> for Progress {
             },
             TradeStage::Defended => Self::new(OrderStatus::Defended, false, None),
             TradeStage::Settled(_) => Self::new(OrderStatus::Settled, true, None),
+            TradeStage::Booked(_) => Self::new(OrderStatus::Booked, true, None),
             TradeStage::Rejected(_) => Self::new(OrderStatus::Rejected, true, Some(Reason::ChallengeUpheld)),
         }
     }
@@ -260,7 +285,7 @@ pub(crate) struct TradeLine {
     accrued: String,
     /// What the buyer pays: `principal` plus `accrued`.
     net: String,
-    /// The date to which the interest accrued, as `YYYY-MM-DD`.
+    /// The value date, to which the interest accrued, as `YYYY-MM-DD`.
     settlement_date: String,
 }
 
@@ -293,9 +318,9 @@ pub(crate) struct Trade {
     mode: Mode,
     /// Empty if the member cannot open the trade's amounts, which only a false claim causes.
     lines: Vec<TradeLine>,
-    /// The block that accepted the claim, or settled the proven trade.
+    /// The block that accepted the claim, settled the proven trade, or booked the netted one.
     accepted: Block,
-    /// Absent for a proven trade.
+    /// Absent for a proven or netted trade.
     #[serde(skip_serializing_if = "Option::is_none")]
     challenge_deadline_ledger_ms: Option<u64>,
 }
@@ -307,7 +332,11 @@ impl Trade {
             party: trade.party.into(),
             counterparty: trade.counterparty.as_ref().map(MemberId::to_string),
             venue: trade.venue,
-            mode: trade.mode.into(),
+            mode: match trade.mode {
+                _ if trade.is_netted() => Mode::Netted,
+                vireo_protocol::Mode::Optimistic => Mode::Optimistic,
+                vireo_protocol::Mode::Proven => Mode::Proven,
+            },
             lines: lines.unwrap_or_default(),
             accepted: trade.accepted.into(),
             challenge_deadline_ledger_ms: trade.challenge_deadline_ledger_ms,
@@ -347,7 +376,7 @@ pub(crate) struct Order {
     quotes: Option<Vec<DealerQuote>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     trade: Option<Trade>,
-    /// Present if the status is `settled` or `rejected`.
+    /// Present if the status is `settled`, `booked` or `rejected`.
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<Receipt>,
 }

@@ -9,7 +9,7 @@ use vireo_gateway::api::{self, OrderAlias, QuoteState};
 use vireo_market::{InstrumentId, Market, compute_principal, invert_side};
 use vireo_reports::format_time;
 
-use super::{Price, Side, mirror_enum};
+use super::{Mode, Price, Side, mirror_enum};
 use crate::error::{Error, Result};
 
 #[derive(Serialize, ToSchema)]
@@ -63,6 +63,10 @@ pub(crate) struct QuoteRequest {
     lines: Vec<RequestLine>,
     /// The date to which the interest accrues, as `YYYY-MM-DD`. Around a roll it can be the previous business date.
     settlement_date: String,
+    /// Present, as `netted`, if the trade would be booked and settle net on `settlement_date`. Only a client to which
+    /// the dealer has granted credit can ask for that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mode: Option<Mode>,
     /// By the gateway's clock. An answer that reaches the gateway by then takes part in the auction.
     #[schema(format = DateTime)]
     deadline: String,
@@ -83,6 +87,7 @@ impl QuoteRequest {
             is_price_request: request.is_price_request,
             lines: request.lines.iter().map(create_line).collect::<Option<_>>()?,
             settlement_date: request.settlement_date.to_string(),
+            mode: request.is_netted.then_some(Mode::Netted),
             deadline: format_time(request.deadline_unix_ms.unwrap_or(now_ms + market.quote_timeout_ms)),
         })
     }
@@ -139,7 +144,8 @@ mirror_enum!(
     /// - `reserved`: no longer reported.
     /// - `kill_switch`, `size_limit`, `price_band`: one of its controls stopped the quote.
     /// - `client_limit`: the client has too many unfilled requests, or the ledger has refused its notes.
-    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended, ClientLimit }
+    /// - `credit_limit`: the booked trades with the client leave no room under its credit limit.
+    DeclineReason = api::DeclineReason { Dealer, Insufficient, Reserved, KillSwitch, SizeLimit, PriceBand, Suspended, ClientLimit, CreditLimit }
 );
 
 #[derive(Serialize, ToSchema)]

@@ -1,14 +1,14 @@
 //! Past trades, disclosures and statements.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, fmt, io};
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 use vireo_audit::{DisclosedQuote, DisclosureFile};
 use vireo_gateway::api::TradeStatus;
 use vireo_market::Market;
 use vireo_protocol::Nullifier;
-use vireo_reports::{OrderIds, get_account_name};
+use vireo_reports::{OrderIds, WriteContent, get_account_name};
 
 use super::{DealerQuote, Price, Progress, Trade};
 
@@ -73,7 +73,7 @@ impl From<DisclosureFile> for Disclosure {
 
 /// Covers the blocks after `opening_height`, up to and including `closing_height`.
 #[derive(Serialize, ToSchema)]
-pub(crate) struct Statement {
+pub(crate) struct Statement<'a> {
     pub opening_height: u64,
     pub closing_height: u64,
     #[schema(format = DateTime)]
@@ -81,5 +81,40 @@ pub(crate) struct Statement {
     /// The number of notes that no balance includes, because their memos do not open them.
     pub unreadable_note_count: u64,
     /// The text of each CSV and ISO 20022 file by its name, exactly as `vireo statement --gateway-orders` writes it.
-    pub files: BTreeMap<String, String>,
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub files: BTreeMap<String, FileText<'a>>,
+}
+
+/// A string that is rendered while it is serialized.
+pub(crate) struct FileText<'a>(pub WriteContent<'a>);
+
+/// Each write must be of whole characters, as those of a statement's CSV and XML are.
+struct TextWriter<'a, 'b> {
+    formatter: &'a mut fmt::Formatter<'b>,
+    result: fmt::Result,
+}
+
+impl io::Write for TextWriter<'_, '_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let text = str::from_utf8(bytes).map_err(io::Error::other)?;
+        self.result = self.result.and_then(|()| self.formatter.write_str(text));
+        self.result.map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Serialize for FileText<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // A `Display` may return only the errors of its formatter.
+        let rendering_error = Cell::new(None);
+        let value = serializer.collect_str(&fmt::from_fn(|formatter| {
+            let mut writer = TextWriter { formatter, result: Ok(()) };
+            rendering_error.set(self.0(&mut writer).err());
+            writer.result
+        }))?;
+        rendering_error.take().map_or(Ok(value), |error| Err(serde::ser::Error::custom(error)))
+    }
 }

@@ -31,7 +31,7 @@ pub(super) async fn get_balances(
 }
 
 async fn submit_payment(caller: &Caller, payment: NewPayment) -> Result<Json<Receipt>> {
-    let receipt = caller.client.submit_payment(caller.get_member(), payment).await?;
+    let receipt = caller.create_user_client().submit_payment(caller.get_member(), payment).await?;
     Ok(Json(Receipt::new(caller.identity.account, &receipt)))
 }
 
@@ -111,7 +111,7 @@ pub(super) async fn get_receipt(
 #[utoipa::path(post, path = "/v1/challenges", tag = "account", request_body = Challenges,
     responses(
         (status = 202, description = "Eleven settlement nodes have stored the challenges.", body = Challenges),
-        (status = 403, description = "`forbidden`: the member may not stake the bond.", body = ErrorResponse),
+        (status = 403, description = "`forbidden`: the user lacks the scope pay, or the member may not stake the bond.", body = ErrorResponse),
         (status = 409, description = "`challenge_not_stored`: it has had no effect, and probably no claim is pending.", body = ErrorResponse),
         (status = 503, description = "`unavailable`: the challenges may apply.", body = ErrorResponse),
     ))]

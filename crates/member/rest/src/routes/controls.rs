@@ -1,6 +1,7 @@
 //! A member's limits, kill switch and venues.
 
 use axum::Json;
+use vireo_gateway::api::Scopes;
 
 use crate::{
     error::Result,
@@ -28,8 +29,10 @@ pub(super) async fn set_limits(
     if limits.clone().parse(&caller.get_market()).is_err() {
         caller.wait_until_ready().await?;
     }
-    let controls =
-        caller.client.set_dealer_limits(caller.get_member(), limits.parse(&caller.get_market())?).await?;
+    let controls = caller
+        .create_user_client()
+        .set_dealer_limits(caller.get_member(), limits.parse(&caller.get_market())?)
+        .await?;
     Ok(Json(Controls::new(&caller.get_market(), controls)))
 }
 
@@ -37,6 +40,8 @@ pub(super) async fn set_limits(
 ///
 /// While it is on, the gateway declines every request to the member, refuses its new orders and cancels its open
 /// ones. A quote that is already signed, or an auction that has already started, can still end in a trade.
+///
+/// Turning it off needs the scope `controls`.
 #[utoipa::path(put, path = "/v1/controls/kill-switch", tag = "dealers", request_body = KillSwitch,
     responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
 pub(super) async fn set_kill_switch(
@@ -44,7 +49,8 @@ pub(super) async fn set_kill_switch(
     _: Query<NoFields>,
     Body(switch): Body<KillSwitch>,
 ) -> Result<Json<Controls>> {
-    let controls = caller.client.set_kill_switch(caller.get_member(), switch.is_on).await?;
+    caller.access.require_scopes(Scopes::for_kill_switch(switch.is_on))?;
+    let controls = caller.create_user_client().set_kill_switch(caller.get_member(), switch.is_on).await?;
     Ok(Json(Controls::new(&caller.get_market(), controls)))
 }
 
@@ -65,5 +71,5 @@ pub(super) async fn set_venues(
     _: Query<NoFields>,
     Body(venues): Body<Venues>,
 ) -> Result<Json<Venues>> {
-    Ok(Json(caller.client.set_venues(caller.get_member(), venues.parse()?).await?.into()))
+    Ok(Json(caller.create_user_client().set_venues(caller.get_member(), venues.parse()?).await?.into()))
 }

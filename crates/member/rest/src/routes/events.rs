@@ -30,6 +30,7 @@ const PAGE_GRACE_PERIOD: Duration = Duration::from_secs(30);
 /// How long a dealer counts as connected after a stream has closed, so that it can resume from its cursor.
 const STREAM_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A reader sends only control frames.
 const MAX_INCOMING_BYTES: usize = 1024;
 const WRITE_BUFFER_BYTES: usize = 16 << 10;
@@ -72,7 +73,7 @@ pub(super) async fn list_events(
 ) -> Result<Json<EventPage>> {
     let (limit, wait) = (parse_limit(parameters.limit)?, parse_wait(parameters.wait_ms)?);
     let _permit = caller.acquire_stream_permit(&caller.identity.member)?;
-    let _session = caller.identity.open_session(PAGE_GRACE_PERIOD);
+    let _session = caller.open_session(PAGE_GRACE_PERIOD);
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
     let mut subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
     caller.hub.wait_until_current(&caller.identity.member).await?;
@@ -102,34 +103,38 @@ pub(super) async fn stream_events(
     let upgrade =
         upgrade.map_err(|rejection| Error::new(ErrorCode::InvalidArgument, rejection.body_text()))?;
     let permit = caller.acquire_stream_permit(&caller.identity.member)?;
-    let session = caller.identity.open_session(STREAM_GRACE_PERIOD);
+    let session = caller.open_session(STREAM_GRACE_PERIOD);
     let subscription = Subscription::start(&caller, parameters.cursor.as_deref()).await?;
     let upgrade = (upgrade.read_buffer_size(MAX_INCOMING_BYTES))
         .write_buffer_size(WRITE_BUFFER_BYTES)
         .max_message_size(MAX_INCOMING_BYTES)
         .max_frame_size(MAX_INCOMING_BYTES);
-    let (budget, member) = (caller.budget.clone(), caller.get_member());
-    Ok(upgrade.on_upgrade(async move |socket| {
-        if let Err(error) = forward_events(socket, subscription, budget, member).await {
-            tracing::debug!(%error, "an event stream failed");
+    let (budget, member, mut access) = (caller.budget.clone(), caller.get_member(), caller.access.clone());
+    Ok(upgrade.on_upgrade(async move |mut socket| {
+        tokio::select! {
+            biased;
+            _ = access.wait_for_revocation() => {
+                // A reader that has stopped reading gets no closing frame.
+                let frame = CloseFrame { code: close_code::POLICY, reason: "the user may no longer read".into() };
+                _ = tokio::time::timeout(CLOSE_TIMEOUT, socket.send(Message::Close(Some(frame)))).await;
+            }
+            result = forward_events(&mut socket, subscription, budget, member) => {
+                result.unwrap_or_else(|error| tracing::debug!(%error, "an event stream failed"))
+            }
         }
         drop((permit, slot, session));
     }))
 }
 
 async fn forward_events(
-    mut socket: WebSocket,
+    socket: &mut WebSocket,
     mut subscription: Subscription,
     budget: ByteBudget,
     member: MemberId,
 ) -> anyhow::Result<()> {
     let mut heartbeat_time = Instant::now();
-    send_events(
-        &mut socket,
-        vec![serde_json::to_string(&subscription.create_heartbeat())?],
-        &mut heartbeat_time,
-    )
-    .await?;
+    send_events(socket, vec![serde_json::to_string(&subscription.create_heartbeat())?], &mut heartbeat_time)
+        .await?;
     let (code, reason) = loop {
         let events = tokio::select! {
             result = subscription.receive_events(MAX_PAGE_ITEMS) => match result {
@@ -152,7 +157,7 @@ async fn forward_events(
                 "the member has too much unread output; reconnect with the last cursor",
             );
         };
-        send_events(&mut socket, events, &mut heartbeat_time).await?;
+        send_events(socket, events, &mut heartbeat_time).await?;
     };
     let message = Message::Close(Some(CloseFrame { code, reason: reason.into() }));
     Ok(socket.send(message).await?)

@@ -18,10 +18,13 @@ pub(super) async fn get_status(
 ) -> Result<Json<Status>> {
     let market = caller.wait_for_market(&caller.identity.member, parameters.min_height).await?;
     let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
+    let (member, frozen_accounts) =
+        (market.get_member(&caller.identity.member), caller.client.list_frozen_accounts().await?);
     Ok(Json(Status {
         member_id: caller.identity.member.to_string(),
         role: caller.identity.role.into(),
-        is_suspended: market.get_member(&caller.identity.member).is_some_and(|member| member.is_suspended),
+        is_suspended: member.is_some_and(|member| member.is_suspended),
+        is_frozen: member.is_some_and(|member| frozen_accounts.contains(&member.address.account)),
         network_id: caller.configuration.get_network_id().to_string(),
         complete: head.complete.into(),
         settlement_date: market.settlement_date.to_string(),
@@ -54,5 +57,9 @@ pub(super) async fn list_members(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Member>>> {
     let market = caller.wait_for_market(&caller.identity.member, page.min_height).await?;
-    page.select_page(&market.members, Member::from).map(Json)
+    let frozen_accounts = caller.client.list_frozen_accounts().await?;
+    page.select_page(&market.members, |member| {
+        Member::new(member, frozen_accounts.contains(&member.address.account))
+    })
+    .map(Json)
 }

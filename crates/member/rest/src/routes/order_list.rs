@@ -1,14 +1,13 @@
 //! The list of a client's orders. An order only moves to a later part of it, so a reader of every page misses none.
 
 use axum::Json;
-use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_gateway::api::{OrderState, OrderStatus};
-use vireo_protocol::{Nullifier, wire::encode};
+use vireo_protocol::Nullifier;
 
-use super::parameters::{PageParameters, parse_limit};
+use super::parameters::{PageParameters, decode_cursor, encode_cursor, parse_limit};
 use crate::{
-    error::{Error, Result},
+    error::Result,
     extract::{Caller, Query},
     history::TradePage,
     model::{Order, Page},
@@ -23,9 +22,7 @@ enum OrderCursor {
 
 impl OrderCursor {
     fn parse(text: Option<&str>) -> Result<Self> {
-        let Some(text) = text else { return Ok(Self::Open { after_nullifier: None }) };
-        borsh::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default())
-            .map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))
+        text.map_or(Ok(Self::Open { after_nullifier: None }), decode_cursor)
     }
 
     /// Returns up to `limit` orders of one part, and the next cursor.
@@ -82,5 +79,5 @@ pub(super) async fn list_orders(
         items.extend(statuses.into_iter().map(|status| Order::new(&market, status, None)));
         next = cursor;
     }
-    Ok(Json(Page { items, next_cursor: next.map(|cursor| BASE64_URL_SAFE_NO_PAD.encode(encode(&cursor))) }))
+    Ok(Json(Page { items, next_cursor: next.as_ref().map(encode_cursor) }))
 }

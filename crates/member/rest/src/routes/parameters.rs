@@ -3,8 +3,11 @@
 
 use std::time::Duration;
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
+use vireo_protocol::wire::encode;
 
 use crate::{
     error::{Error, Result},
@@ -26,6 +29,15 @@ pub(crate) fn parse_limit(limit: Option<usize>) -> Result<usize> {
 pub(crate) fn parse_cursor(cursor: Option<&str>) -> Result<u64> {
     cursor
         .map_or(Ok(0), str::parse)
+        .map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))
+}
+
+pub(crate) fn encode_cursor<T: BorshSerialize>(cursor: &T) -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(encode(cursor))
+}
+
+pub(crate) fn decode_cursor<T: BorshDeserialize>(text: &str) -> Result<T> {
+    borsh::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default())
         .map_err(|_| Error::for_field("cursor", "expected a next_cursor of this path"))
 }
 

@@ -1,30 +1,32 @@
 //! A member's statement, built from its receipts within its share of the gateway's memory.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, Write},
-};
-
-use axum::Json;
+use axum::response::Response;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use vireo_market::Market;
-use vireo_reports::{BlockTime, OrderIds, StatementBuilder, format_time, list_statement_files};
+use vireo_gateway::front_end::Reservation;
+use vireo_market::{Date, Market};
+use vireo_reports::{BlockTime, DateSearch, StatementBuilder, format_time, list_statement_files};
 
 use crate::{
     error::{Error, ErrorCode, ErrorResponse, Result},
     extract::{Caller, Query},
     history::{create_viewer, find_latest_receipt_height, read_order_ids, read_receipts},
-    model::Statement,
+    model::{FileText, Statement},
+    service::MAX_STATEMENT_BYTES,
+    streaming::stream_json,
 };
 
-/// The limit on the encoded events of the period, and that on the text of all files.
-const MAX_STATEMENT_BYTES: usize = 16 << 20;
+/// Each statement is charged at least this, which covers a page of receipts and a wallet that is being read.
+const MIN_STATEMENT_BYTES: usize = 64 << 20;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StatementParameters {
+    /// Selects the blocks of this date in the market's time zone, in place of `after_height`. A date that has not ended also
+    /// needs `height`.
+    #[param(value_type = Option<String>, format = Date)]
+    date: Option<Date>,
     /// The `closing_height` of the previous statement. The default is 0.
     after_height: Option<u64>,
     /// The last block of the period. The default is the gateway's latest, which has every receipt that it has returned.
@@ -40,122 +42,105 @@ fn create_refusal(cause: impl ToString) -> Error {
     Error::new(ErrorCode::Refused, cause)
 }
 
-fn describe_size_limit() -> String {
-    format!(
-        "the statement exceeds {MAX_STATEMENT_BYTES} bytes; shorten the period from after_height to height"
-    )
-}
-
-struct BoundedBuffer {
-    bytes: Vec<u8>,
-    free_bytes: usize,
-}
-
-impl Write for BoundedBuffer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.free_bytes = self
-            .free_bytes
-            .checked_sub(bytes.len())
-            .ok_or_else(|| io::Error::other(describe_size_limit()))?;
-        self.bytes.write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// Get the member's statement for a period
 ///
-/// It reads the account's whole history, and the same heights always give the same balances and movements.
+/// The same date or heights always give the same balances and movements.
 #[utoipa::path(get, path = "/v1/statements", tag = "reports", params(StatementParameters),
     responses(
         (status = 200, description = "The statement's files.", body = Statement),
-        (status = 422, description = "`refused`: the statement exceeds 16 MiB.", body = ErrorResponse),
+        (status = 422, description = "`refused`: the period has too many trades.", body = ErrorResponse),
     ))]
 pub(super) async fn get_statement(
     caller: Caller,
     Query(parameters): Query<StatementParameters>,
-) -> Result<Json<Statement>> {
+) -> Result<Response> {
     caller.wait_for_height(&caller.identity.member, parameters.min_height.max(parameters.height)).await?;
-    let _reservation = caller.budget.reserve_bytes(&caller.identity.member, 2 * MAX_STATEMENT_BYTES)?;
-    let statement = build_statement(&caller, &parameters).await?;
-    let order_ids =
-        read_order_ids(&caller, statement.trades.iter().map(|trade| trade.nullifier).collect()).await?;
-    let with_confirmations = parameters.with_confirmations.unwrap_or(false);
-    let files = caller
-        .run_report_job(|| render_files(&statement, &caller.get_market(), &order_ids, with_confirmations))
-        .await?;
-    Ok(Json(Statement {
-        opening_height: statement.opening.height,
-        closing_height: statement.closing.height,
-        closing_time: format_time(statement.closing.wall_time_ms),
-        unreadable_note_count: statement.unreadable_note_count,
-        files,
+    let mut reservation =
+        caller.statement_budget.reserve_bytes(&caller.identity.member, MIN_STATEMENT_BYTES)?;
+    let statement = build_statement(&caller, &parameters, &mut reservation).await?;
+    let order_ids = read_order_ids(&caller, statement.list_order_nullifiers()).await?;
+    let (market, with_confirmations) = (caller.get_market(), parameters.with_confirmations.unwrap_or(false));
+    Ok(stream_json(caller.report_jobs.clone(), move |writer| {
+        let (files, _reservation) =
+            (list_statement_files(&statement, &market, &order_ids, with_confirmations), reservation);
+        let response = Statement {
+            opening_height: statement.opening.height,
+            closing_height: statement.closing.height,
+            closing_time: format_time(statement.closing.wall_time_ms),
+            unreadable_note_count: statement.unreadable_note_count,
+            files: files.into_iter().map(|(name, write_content)| (name, FileText(write_content))).collect(),
+        };
+        Ok(serde_json::to_writer(writer, &response)?)
     }))
+}
+
+/// Returns the opening and the closing height.
+async fn find_heights(
+    caller: &Caller,
+    market: &Market,
+    parameters: &StatementParameters,
+    latest_height: u64,
+) -> Result<(u64, u64)> {
+    let StatementParameters { date, after_height, height, .. } = *parameters;
+    let Some(date) = date else {
+        let (after_height, height) = (after_height.unwrap_or(0), height.unwrap_or(latest_height));
+        if after_height > height {
+            let cause = format!("{after_height} is above the closing height, {height}");
+            return Err(Error::for_field("after_height", cause));
+        }
+        return Ok((after_height, height));
+    };
+    if after_height.is_some() {
+        return Err(Error::for_field("after_height", "it cannot be combined with date"));
+    }
+    let mut search = DateSearch::new(date, height, latest_height);
+    while let Some(height) = search.find_next_height() {
+        let (wall_time_ms, ledger_time_ms) = caller.client.get_block_times_ms(height).await?;
+        search.record_date(market.get_block_date(wall_time_ms, ledger_time_ms));
+    }
+    search.finish().map_err(|error| Error::for_field("date", error))
 }
 
 async fn build_statement(
     caller: &Caller,
     parameters: &StatementParameters,
+    reservation: &mut Reservation,
 ) -> Result<vireo_reports::Statement> {
     if parameters.height.is_none() {
         // The gateway returns a receipt before it is complete at the receipt's block.
         caller.wait_for_height(&caller.identity.member, find_latest_receipt_height(caller).await?).await?;
     }
     let head = caller.client.get_stream_head(caller.get_member(), 0).await?;
-    let (after_height, height) =
-        (parameters.after_height.unwrap_or(0), parameters.height.unwrap_or(head.complete.height));
-    if after_height > height {
-        return Err(Error::for_field(
-            "after_height",
-            format!("{after_height} is above the closing height, {height}"),
-        ));
-    }
-    let closing = BlockTime { height, wall_time_ms: caller.client.get_block_time_ms(height).await? };
+    let (viewer, market) = (create_viewer(caller), caller.get_market());
+    let (after_height, height) = find_heights(caller, &market, parameters, head.complete.height).await?;
+    let closing = BlockTime { height, wall_time_ms: caller.client.get_block_times_ms(height).await?.0 };
     // Genesis has no time of its own, so a statement that starts there has that of the first block.
     let opening = BlockTime {
         height: after_height,
-        wall_time_ms: caller.client.get_block_time_ms(after_height.max(1)).await?,
+        wall_time_ms: caller.client.get_block_times_ms(after_height.max(1)).await?.0,
     };
-    let (viewer, market) = (create_viewer(caller), caller.get_market());
     let mut builder = StatementBuilder::new(&viewer, &market, opening, closing).map_err(create_refusal)?;
-    let (mut sequences, mut period_bytes) = (0..head.event_count, 0);
+    if let Some(snapshot) = caller.client.read_wallet_snapshot(caller.get_member(), after_height).await? {
+        builder =
+            caller.run_report_job(|| builder.with_wallet(snapshot.wallet, snapshot.first_sequence)).await;
+    }
+    let mut sequences = builder.get_next_sequence()..head.event_count;
     // The builder stays behind once a receipt is above the closing height.
     while !sequences.is_empty() && builder.get_next_sequence() == sequences.start {
         let receipts = read_receipts(caller, &mut sequences).await?;
         if receipts.is_empty() {
             builder.skip_record();
         }
-        period_bytes += (receipts.iter())
-            .filter(|receipt| (after_height + 1..=height).contains(&receipt.get_header().height))
-            .map(|receipt| borsh::object_length(receipt.get_event()).expect("an event has an encoding"))
-            .sum::<usize>();
-        if period_bytes > MAX_STATEMENT_BYTES {
-            return Err(create_refusal(describe_size_limit()));
-        }
         caller.run_report_job(|| builder.apply_receipts(&receipts)).await.map_err(create_refusal)?;
+        if builder.estimate_bytes() > MAX_STATEMENT_BYTES {
+            return Err(create_refusal(format!(
+                "the statement needs over {MAX_STATEMENT_BYTES} bytes of memory; shorten the period from after_height to height"
+            )));
+        }
+        reservation.grow_to(builder.estimate_bytes())?;
     }
     caller.run_report_job(|| builder.finish()).await.map_err(|error| match error {
         vireo_reports::StatementError::UnknownAsset(error) => error.into(),
         error => create_refusal(error),
     })
-}
-
-fn render_files(
-    statement: &vireo_reports::Statement,
-    market: &Market,
-    order_ids: &OrderIds,
-    with_confirmations: bool,
-) -> Result<BTreeMap<String, String>> {
-    let (mut buffer, mut files) =
-        (BoundedBuffer { bytes: Vec::new(), free_bytes: MAX_STATEMENT_BYTES }, BTreeMap::new());
-    for (name, write_content) in list_statement_files(statement, market, order_ids, with_confirmations) {
-        write_content(&mut buffer).map_err(create_refusal)?;
-        files.insert(
-            name,
-            String::from_utf8(std::mem::take(&mut buffer.bytes)).expect("CSV and XML are UTF-8"),
-        );
-    }
-    Ok(files)
 }

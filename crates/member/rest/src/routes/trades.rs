@@ -6,7 +6,8 @@ use axum::Json;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use vireo_audit::{self as audit, CertifiedAuction, DisclosedQuote, DisclosureFile};
-use vireo_gateway::{AUCTION_DIRECTORY, find_match_notices, front_end::TradeReceipts};
+use vireo_gateway::{AUCTION_DIRECTORY, front_end::TradeReceipts, visit_match_notices};
+use vireo_market::messages::MatchNotice;
 use vireo_protocol::Configuration;
 use vireo_runtime::{CHANGES_FILE, read_changes};
 
@@ -75,18 +76,17 @@ fn load_auctions(
         return Ok(auctions);
     }
     let (configuration, market) = (load_configuration(caller)?, caller.get_market());
-    let effects = trades.values().map(|trade| trade.get_effects());
-    let notices = find_match_notices(&caller.data_directory.join(AUCTION_DIRECTORY), effects);
-    for (certificate, notice) in notices.map_err(report_storage_error)? {
-        if let Some(trade) = trades.get(&notice.decision.decision.trade_digest)
-            && !auctions.contains_key(&trade.sequence)
-            && let Some(mut disclosure) = create_disclosure(caller, trade)
-        {
-            disclosure.auction = Some(CertifiedAuction::new(certificate, notice));
-            let quotes = disclosure.verify(&configuration, &market).ok().map(|disclosed| disclosed.quotes);
-            auctions.extend(disclosure.auction.zip(quotes).map(|auction| (trade.sequence, auction)));
-        }
-    }
+    let effects = trades.values().map(|trade| (trade.get_effects(), trade.first.get_header().ledger_time_ms));
+    let accept_notice = |certificate, notice: MatchNotice| {
+        let trade = trades[&notice.decision.decision.trade_digest];
+        let Some(mut disclosure) = create_disclosure(caller, trade) else { return true };
+        disclosure.auction = Some(CertifiedAuction::new(certificate, notice));
+        let quotes = disclosure.verify(&configuration, &market).ok().map(|disclosed| disclosed.quotes);
+        auctions.extend(disclosure.auction.zip(quotes).map(|auction| (trade.sequence, auction)));
+        auctions.contains_key(&trade.sequence)
+    };
+    visit_match_notices(&caller.data_directory.join(AUCTION_DIRECTORY), effects, accept_notice)
+        .map_err(report_storage_error)?;
     Ok(auctions)
 }
 
@@ -104,7 +104,7 @@ pub(super) async fn list_trades(
         let page = TradePage::read(&caller, first_sequence, limit).await?;
         let (trades, order_ids) = page.open_trades(&caller).await?;
         let auctions = match parameters.with_quotes {
-            Some(true) => caller.run_report_job(|| load_auctions(&caller, &page.trades)).await?,
+            Some(true) => caller.read_data_directory(|| load_auctions(&caller, &page.trades)).await?,
             _ => HashMap::new(),
         };
         let market = caller.get_market();
@@ -143,7 +143,9 @@ pub(super) async fn get_disclosure(
         let trade = trade.ok_or_else(|| {
             Error::new(ErrorCode::NotFound, format!("no trade of the account has sequence {sequence}"))
         })?;
-        caller.run_report_job(|| disclose_trade(&caller, trade, parameters.with_quotes.unwrap_or(true))).await
+        caller
+            .read_data_directory(|| disclose_trade(&caller, trade, parameters.with_quotes.unwrap_or(true)))
+            .await
     };
     caller.read_history(&caller.identity.member, read).await.map(Json)
 }

@@ -17,6 +17,10 @@ use crate::{GroupId, Need};
 /// Each trade adds a note of proceeds, so one more input holds the note count steady and two reduce it. Every
 /// settlement node decompresses each input, so more would cost more than they save.
 const SURPLUS_NOTE_COUNTS: [usize; 2] = [16, 64];
+/// The same margin if the smallest note covers the grant by itself, so that a later request can use it.
+const SURPLUS_COVERING_NOTE_COUNT: usize = 256;
+/// More inputs than this cost the settlement nodes more than a split does.
+const MAX_CLOSE_FIT_INPUTS: usize = 16;
 
 /// Orders the requests of all assets.
 pub(crate) type Ticket = u64;
@@ -44,11 +48,15 @@ pub(crate) enum PoolOutcome<H> {
 pub(crate) struct NotePool<H> {
     pub notes: NoteSet<H>,
     pub uncovered_holders: BTreeMap<Ticket, H>,
+    /// The keys of `uncovered_holders` below this were checked after the latest event, certificate and release.
+    unchecked_ticket: Ticket,
     /// The requests that are queued or hold notes.
     committed_holders: BTreeMap<Ticket, H>,
     committed_total: u128,
+    /// The number of `committed_holders` with a non-zero amount. A restored order has none.
+    committed_amount_count: u128,
     /// The least that certified trades are about to spend.
-    pub certified_total: u128,
+    certified_total: u128,
     /// What ledger events have added, each net of what it spent.
     credited_total: u128,
     /// The total of `notes` after the latest event.
@@ -67,8 +75,10 @@ impl<H> Default for NotePool<H> {
         Self {
             notes: NoteSet::default(),
             uncovered_holders: BTreeMap::new(),
+            unchecked_ticket: 0,
             committed_holders: BTreeMap::new(),
             committed_total: 0,
+            committed_amount_count: 0,
             certified_total: 0,
             credited_total: 0,
             previous_total: 0,
@@ -86,6 +96,24 @@ impl<H: Copy> NotePool<H> {
     pub fn record_credit(&mut self) {
         self.credited_total += self.notes.get_total().saturating_sub(self.previous_total);
         self.previous_total = self.notes.get_total();
+        self.unchecked_ticket = 0;
+    }
+
+    /// Counts a holder's `minimum` as spent, or reverses that.
+    pub fn set_certified(&mut self, minimum: u64, is_certified: bool) {
+        match is_certified {
+            true => self.certified_total += u128::from(minimum),
+            false => self.certified_total -= u128::from(minimum),
+        }
+        self.unchecked_ticket = 0;
+    }
+
+    /// Returns the uncovered holders whose answers may have changed, oldest first. A new request adds only itself.
+    pub fn take_unchecked_holders(&mut self) -> Vec<H> {
+        let holders =
+            self.uncovered_holders.range(self.unchecked_ticket..).map(|(_, holder)| *holder).collect();
+        self.unchecked_ticket = self.uncovered_holders.last_key_value().map_or(0, |(ticket, _)| ticket + 1);
+        holders
     }
 
     pub fn get_credited_total(&self) -> u128 {
@@ -116,8 +144,9 @@ impl<H: Copy> NotePool<H> {
             .map_or(need.amount, |total| total.clamp(need.minimum, need.amount))
     }
 
-    pub fn is_covered(&self, need: &Need) -> bool {
-        u128::from(self.compute_commitment(need)) <= self.get_uncommitted_total()
+    /// Returns whether the uncommitted total covers `need` with `margin` to spare.
+    pub fn is_covered(&self, need: &Need, margin: u128) -> bool {
+        u128::from(self.compute_commitment(need)) + margin <= self.get_uncommitted_total()
     }
 
     pub fn has_commitment_before(&self, ticket: Ticket) -> bool {
@@ -131,6 +160,7 @@ impl<H: Copy> NotePool<H> {
     pub fn add_commitment(&mut self, ticket: Ticket, holder: H, amount: u64) {
         self.committed_holders.insert(ticket, holder);
         self.committed_total += u128::from(amount);
+        self.committed_amount_count += u128::from(amount > 0);
     }
 
     pub fn add_waiter(&mut self, ticket: Ticket, waiter: Waiter<H>) {
@@ -139,14 +169,24 @@ impl<H: Copy> NotePool<H> {
 
     pub fn remove_request(&mut self, ticket: Ticket, committed_amount: u64) {
         self.uncovered_holders.remove(&ticket);
-        self.committed_holders.remove(&ticket);
+        if self.committed_holders.remove(&ticket).is_some() {
+            self.unchecked_ticket = 0;
+        }
         self.waiters.remove(&ticket);
         self.split_waiters.remove(&ticket);
         self.committed_total -= u128::from(committed_amount);
+        self.committed_amount_count -= u128::from(committed_amount > 0);
+        if self.committed_holders.is_empty() && self.uncovered_holders.is_empty() {
+            // An empty `BTreeMap` keeps its root node, and most pools are idle. Every waiter is a committed holder.
+            (self.uncovered_holders, self.committed_holders, self.waiters, self.split_waiters) =
+                Default::default();
+        }
     }
 
     pub fn serve_waiters(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
+        self.replace_suspect_notes(outcomes);
         self.grant_exact_notes(outcomes);
+        self.grant_fitting_notes(outcomes);
         self.split_large_notes(outcomes);
         while let Some((&ticket, &waiter)) = self.waiters.first_key_value() {
             let amount = self.cap_amount(waiter.amount);
@@ -176,16 +216,51 @@ impl<H: Copy> NotePool<H> {
         }
     }
 
+    /// Serves the first waiters, before a split takes the large notes, as long as their change is too small to be split.
+    fn grant_fitting_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
+        while let Some((&ticket, &waiter)) = self.waiters.first_key_value()
+            && self.get_uncertified_total() >= waiter.minimum.into()
+            && let Some(max_change) = self.compute_split_threshold()
+            && let Some(inputs) = self.notes.select_close_fit(
+                self.cap_amount(waiter.amount),
+                max_change,
+                waiter.max_input_count.min(MAX_CLOSE_FIT_INPUTS),
+            )
+        {
+            self.waiters.remove(&ticket);
+            outcomes.push(self.grant_notes(waiter, inputs));
+        }
+    }
+
+    /// Returns how many free notes exceed twice their target count by more than `margin_count`.
+    fn count_surplus_notes(&self, margin_count: usize) -> usize {
+        self.notes
+            .get_free_count()
+            .saturating_sub(2 * NOTES_PER_REQUEST * self.committed_holders.len() + margin_count)
+    }
+
+    pub fn hold_surplus_notes(&mut self, holder: H, max_count: usize) -> Vec<GroupId> {
+        let notes = self
+            .notes
+            .list_free_notes()
+            .rev()
+            .take(self.count_surplus_notes(SURPLUS_NOTE_COUNTS[1]).min(max_count));
+        let inputs = Vec::from_iter(notes.map(|(_, group)| group));
+        self.notes.hold(&inputs, Owner::Holder(holder));
+        inputs
+    }
+
     fn grant_notes(&mut self, waiter: Waiter<H>, mut inputs: Vec<GroupId>) -> PoolOutcome<H> {
         let owner = Owner::Holder(waiter.holder);
         self.notes.hold(&inputs, owner);
         for surplus_count in SURPLUS_NOTE_COUNTS {
-            let max_free_count = 2 * NOTES_PER_REQUEST * self.committed_holders.len() + surplus_count;
-            if self.notes.get_free_count() <= max_free_count || inputs.len() >= waiter.max_input_count {
+            if self.count_surplus_notes(surplus_count) == 0 || inputs.len() >= waiter.max_input_count {
                 break;
             }
             let (amount, group) = self.notes.find_covering_note(0).expect("a note is free");
-            if self.notes.sum_amounts(&inputs) + u128::from(amount) <= u64::MAX.into() {
+            let is_surplus =
+                amount < waiter.amount || self.count_surplus_notes(SURPLUS_COVERING_NOTE_COUNT) > 0;
+            if is_surplus && self.notes.sum_amounts(&inputs) + u128::from(amount) <= u64::MAX.into() {
                 self.notes.hold(&[group], owner);
                 inputs.push(group);
             }

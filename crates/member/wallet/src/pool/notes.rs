@@ -24,11 +24,14 @@ pub(crate) struct NoteSet<H> {
     free_notes: BTreeSet<(u64, GroupId)>,
     total: u128,
     free_total: u128,
+    /// The notes that an unknown submission may be about to spend. They can be free or reserved.
+    suspect_groups: BTreeSet<GroupId>,
 }
 
 impl<H> Default for NoteSet<H> {
     fn default() -> Self {
-        Self { slots: HashMap::default(), free_notes: BTreeSet::new(), total: 0, free_total: 0 }
+        let (slots, free_notes, suspect_groups) = Default::default();
+        Self { slots, free_notes, total: 0, free_total: 0, suspect_groups }
     }
 }
 
@@ -59,6 +62,17 @@ impl<H: Copy> NoteSet<H> {
         self.free_notes.range((amount, 0)..).next().copied()
     }
 
+    /// Marks all present notes, or none.
+    pub fn set_suspect(&mut self, is_suspect: bool) {
+        self.suspect_groups = self.slots.keys().copied().filter(|_| is_suspect).collect();
+    }
+
+    /// Returns the amounts and ids of the free notes that are suspect.
+    pub fn list_suspect_notes(&self) -> impl Iterator<Item = (u64, GroupId)> {
+        let free_groups = self.suspect_groups.iter().filter(|group| self.is_free(group));
+        free_groups.map(|group| (self.slots[group].amount, *group))
+    }
+
     pub fn is_free(&self, group: &GroupId) -> bool {
         self.slots.get(group).is_some_and(|slot| slot.owner.is_none())
     }
@@ -77,6 +91,7 @@ impl<H: Copy> NoteSet<H> {
     /// Returns the note's owner, if it was reserved.
     pub fn remove(&mut self, group: GroupId) -> Option<Owner<H>> {
         let Slot { amount, owner } = self.slots.remove(&group)?;
+        self.suspect_groups.remove(&group);
         self.total -= u128::from(amount);
         if owner.is_none() {
             self.free_notes.remove(&(amount, group));
@@ -105,6 +120,32 @@ impl<H: Copy> NoteSet<H> {
                 self.free_total += u128::from(slot.amount);
             }
         }
+    }
+
+    /// Returns free notes that exceed `amount` by at most `max_change`: the largest ones that are below the rest of
+    /// `amount`, then the smallest that covers it.
+    pub fn select_close_fit(
+        &self,
+        amount: u64,
+        max_change: u128,
+        max_input_count: usize,
+    ) -> Option<Vec<GroupId>> {
+        let (mut inputs, mut remaining_amount) = (Vec::new(), amount);
+        // The notes from this one on are selected or too large.
+        let mut end = (u64::MAX, GroupId::MAX);
+        while inputs.len() < max_input_count {
+            let start = end.min((remaining_amount, 0));
+            if let Some(&(note_amount, group)) = self.free_notes.range(start..end).next()
+                && u128::from(note_amount - remaining_amount) <= max_change
+            {
+                inputs.push(group);
+                return Some(inputs);
+            }
+            end = *self.free_notes.range(..start).next_back()?;
+            inputs.push(end.1);
+            remaining_amount -= end.0;
+        }
+        None
     }
 
     /// Returns the fewest free notes that cover `amount`: the largest ones, then the smallest that covers the rest.

@@ -52,17 +52,34 @@ impl<H: Copy> NotePool<H> {
         self.start_split(Split { inputs, tickets: Vec::new() }, vec![total])
     }
 
-    pub(super) fn split_large_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
-        let request_count = self.committed_holders.len();
-        if request_count < MIN_SPLIT_REQUEST_COUNT {
-            return;
+    /// Pays the free suspect notes to their own account before any waiter can get them.
+    pub(super) fn replace_suspect_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
+        while !(self.waiters.is_empty() && self.due_tickets.is_empty()) {
+            let (inputs, total) = collect_inputs(self.notes.list_suspect_notes(), u128::MAX);
+            if inputs.is_empty() {
+                return;
+            }
+            let amounts = divide_evenly(total, inputs.len().min(MAX_SPLIT_OUTPUTS as usize) as u64).collect();
+            outcomes.push(self.start_split(Split { inputs, tickets: Vec::new() }, amounts));
         }
-        let (target_count, size) = ((NOTES_PER_REQUEST * request_count) as u128, self.compute_note_size());
+    }
+
+    /// Returns the amount above which a free note is split, unless the pool has too few requests for a split.
+    pub(super) fn compute_split_threshold(&self) -> Option<u128> {
+        (self.committed_holders.len() >= MIN_SPLIT_REQUEST_COUNT).then(|| {
+            // A note that cannot serve two requests of the mean amount would only be unavailable during its split.
+            let mean_amount = self.committed_total / self.committed_amount_count.max(1);
+            (MAX_SIZE_RATIO * self.compute_note_size()).max(2 * mean_amount)
+        })
+    }
+
+    pub(super) fn split_large_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
+        let Some(threshold) = self.compute_split_threshold() else { return };
+        let target_count = (NOTES_PER_REQUEST * self.committed_holders.len()) as u128;
+        let size = self.compute_note_size();
         loop {
-            let large_notes = self
-                .notes
-                .list_free_notes()
-                .take_while(|(amount, _)| u128::from(*amount) > MAX_SIZE_RATIO * size);
+            let large_notes =
+                self.notes.list_free_notes().take_while(|(amount, _)| u128::from(*amount) > threshold);
             let (inputs, total) = collect_inputs(large_notes, MAX_SPLIT_OUTPUTS * size);
             if inputs.is_empty() {
                 return;

@@ -1,19 +1,21 @@
 //! Each tampered history is signed by a whole quorum, so only the audit's own checks can expose it.
 
+use std::path::Path;
+
 use vireo_audit::{
-    ArchiveError, ArchiveReader, ArchiveWriter, AuditError, AuditReport, HistoryBlock, HistoryError,
-    HistoryReader, HistoryWriter, Violation, audit_history,
+    ArchiveError, ArchiveReader, ArchiveWriter, AuditError, AuditReport, Auditor, HistoryBlock, HistoryError,
+    HistoryReader, HistoryWriter, StateError, Violation,
 };
 use vireo_crypto::Digest;
 use vireo_ledger_rules::ValidationError;
-use vireo_mock_settlement::TestChain;
+use vireo_mock_settlement::{NettedTrade, TestChain, TestMembers};
 use vireo_protocol::{
-    BondChange, BondOperation, EncodedSubmission, Event, Header, Mode, Nullifier, Parameters, Record, Signed,
-    Submission, build_record_tree,
+    BondChange, BondOperation, ChangeAction, EncodedSubmission, Event, Header, LineAssets, Mode,
+    NettingAction, Nullifier, Parameters, Record, SetKind, Side, Signed, Submission, build_record_tree,
 };
 use vireo_prover::{
-    create_evidence_batch,
-    testing::{TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys},
+    ActionDraft, create_evidence_batch,
+    testing::{BOND_ID, TestNetwork, create_genesis_spec, derive_test_key, derive_test_keys},
 };
 use vireo_settlement::Block;
 
@@ -41,8 +43,13 @@ impl History {
         let evidence =
             create_evidence_batch(&network.configuration, &defences[..1], &mut network.rng).unwrap();
         let (account, change) = (derive_test_key("challenger"), BondChange::TopUp(500));
-        let body =
-            BondOperation { account, change, operation_tag: Digest::default(), expiry_ms: network.expiry_ms };
+        let body = BondOperation {
+            account,
+            change,
+            operation_tag: Digest::default(),
+            expiry_ms: network.expiry_ms,
+            issuer_revision: 0,
+        };
         let signature = derive_test_keys("issuer")
             .signing_key
             .sign(&body.compute_digest(network.configuration.get_network_id()));
@@ -53,6 +60,31 @@ impl History {
         history.add_block(vec![Submission::Evidence(evidence), Submission::Bond(Signed { body, signature })]);
         (0..3).for_each(|_| history.add_block(Vec::new()));
         history
+    }
+
+    /// Member 0 buys twice, and tenders each trade at height 2. Returns the settlement of one set, which no block has yet.
+    fn with_open_sets() -> (Self, vireo_protocol::Netting) {
+        let (mut history, mut members) = (Self::new(), TestMembers::new(2));
+        let network = &mut history.chain.network;
+        let [cash_asset, traded_asset] = ["USD", BOND_ID].map(|asset| network.get_asset_id(asset));
+        members.create_deposit(network, 0, cash_asset, 100);
+        members.create_deposit(network, 1, traded_asset, 100);
+        let assets = LineAssets { side: Side::Buy, traded_asset, cash_asset };
+        let booking = members.create_booking(
+            network,
+            &[NettedTrade { client: 0, dealer: 1, assets, quantity: 10, cash: 9 }; 2],
+        );
+        history.add_block(vec![booking]);
+        members.apply_blocks(&mut history.chain);
+        let nullifiers = members.get_book(0).list_obligations().map(|booked| booked.obligation.nullifier);
+        let sets =
+            nullifiers.map(|nullifier| members.create_set(0, SetKind::Settlement, &[nullifier])).collect();
+        let tender = members.sign_action(&mut history.chain.network, 0, ActionDraft::Tender(sets)).unwrap();
+        history.add_block(vec![Submission::Netting(tender)]);
+        members.apply_blocks(&mut history.chain);
+        let action = members.create_settlement(1, &members.list_sets(1)[..1]);
+        let settlement = members.sign_action(&mut history.chain.network, 1, action).unwrap();
+        (history, settlement)
     }
 
     fn create_proven_trade(&mut self, order_id: &str) -> Submission {
@@ -100,8 +132,23 @@ impl History {
     }
 
     fn audit_file(&self, bytes: &[u8]) -> Result<AuditReport, AuditError> {
+        self.resume_audit(bytes, tempfile::tempdir().unwrap().path())
+    }
+
+    fn resume_audit(&self, bytes: &[u8], state_directory: &Path) -> Result<AuditReport, AuditError> {
         let configuration = &self.chain.network.configuration;
-        audit_history(configuration, HistoryReader::new(bytes, *configuration.get_network_id())?)
+        Auditor::open(configuration, state_directory)?
+            .audit_history(HistoryReader::new(bytes, *configuration.get_network_id())?, |_| {})
+    }
+
+    /// Audits each prefix of the history in turn, with one state, and returns the first error or the last report.
+    fn audit_each_block(&mut self) -> Result<AuditReport, AuditError> {
+        let (directory, mut report) = (tempfile::tempdir().unwrap(), AuditReport::default());
+        for block in std::mem::take(&mut self.blocks) {
+            self.blocks.push(block);
+            report = self.resume_audit(&self.encode_file(), directory.path())?;
+        }
+        Ok(report)
     }
 
     fn find_violation(&self) -> (u64, Violation) {
@@ -125,6 +172,74 @@ fn verify_an_honest_history() {
     );
     assert_eq!((report.last_header.height, report.bond_total), (7, i128::from(opening_total) + 500));
     assert_eq!(report.proof_gaps.count_heights(), 0);
+}
+
+#[test]
+fn verify_net_settlement_and_reconcile_the_supply_with_an_escrow_open() {
+    let (mut history, settlement) = History::with_open_sets();
+    history.add_block(vec![Submission::Netting(settlement)]);
+    let report = history.audit_file(&history.encode_file()).unwrap();
+    assert_eq!([report.booked_trade_count, report.settled_set_count, report.asset_count], [2, 1, 2]);
+    assert_eq!(report.proof_gaps.count_heights(), 0);
+}
+
+#[test]
+fn expose_a_settlement_that_mints_even_without_proofs() {
+    let (mut history, mut settlement) = History::with_open_sets();
+    let NettingAction::Settle(sets) = &settlement.body.action else { unreachable!() };
+    let (asset, commitment) = (sets[0].positions[0].asset, sets[0].positions[0].escrow);
+    settlement.body.outputs[0].commitment = commitment;
+    history.add_block(vec![Submission::Netting(settlement)]);
+    assert!(matches!(history.find_violation(), (3, Violation::InvalidSubmission { .. })));
+    history.blocks[2].submissions[0] = None;
+    assert_eq!(history.find_violation(), (3, Violation::SupplyNotConserved(asset)));
+}
+
+#[test]
+fn give_the_same_report_when_resumed_after_each_block() {
+    let (mut with_sets, settlement) = History::with_open_sets();
+    with_sets.add_block(vec![Submission::Netting(settlement)]);
+    let mut with_gap = History::with_trading_day();
+    with_gap.blocks[1].submissions[0] = None;
+    for mut history in [History::with_trading_day(), with_sets, with_gap] {
+        assert_eq!(history.audit_each_block().unwrap(), history.audit_file(&history.encode_file()).unwrap());
+    }
+}
+
+#[test]
+fn refuse_a_repeated_order_whose_nullifier_is_only_in_the_state() {
+    let mut history = History::new();
+    let batch = history.create_proven_trade("A1");
+    history.add_block(vec![batch]);
+    let repeat = history.create_proven_trade("A1");
+    history.add_block(vec![repeat]);
+    assert_eq!(history.audit_each_block().unwrap().trade_count, 1);
+}
+
+#[test]
+fn resume_no_audit_on_a_shorter_history_a_fork_or_another_network() {
+    let (mut history, directory) = (History::with_trading_day(), tempfile::tempdir().unwrap());
+    let (file, mut fork) = (history.encode_file(), History::new());
+    let report = history.resume_audit(&file, directory.path()).unwrap();
+    history.blocks.pop();
+    (0..8).for_each(|_| fork.add_block(Vec::new()));
+    let mut other = History::new();
+    other.chain = TestChain::new(TestNetwork::new(create_genesis_spec(Parameters::default())));
+    other.add_block(Vec::new());
+    let errors = [&history, &fork, &other]
+        .map(|history| history.resume_audit(&history.encode_file(), directory.path()).unwrap_err());
+    assert!(
+        matches!(
+            errors,
+            [
+                AuditError::History(HistoryError::EndsBeforeState { block_count: 6, audited_height: 7 }),
+                AuditError::Violation { height: 7, violation: Violation::Fork },
+                AuditError::State(StateError::WrongNetwork { .. }),
+            ]
+        ),
+        "{errors:?}"
+    );
+    assert_eq!(history.resume_audit(&file, directory.path()).unwrap(), report);
 }
 
 #[test]
@@ -179,6 +294,7 @@ fn expose_a_nullifier_that_is_consumed_twice_even_without_proofs() {
     history.blocks[6].consensus = None;
     history.certify_records(7);
     assert!(matches!(history.find_violation(), (7, Violation::DuplicateNullifier(_))));
+    assert!(matches!(history.audit_each_block(), Err(AuditError::Violation { height: 7, .. })));
 }
 
 #[test]
@@ -216,6 +332,54 @@ fn expose_a_missing_block_and_a_weak_certificate() {
     assert_eq!(history.find_violation(), (5, Violation::WrongHeight(6)));
     history.blocks[2].certified.certificate.signatures.pop();
     assert!(matches!(history.find_violation(), (3, Violation::Uncertified(_))));
+}
+
+#[test]
+fn refuse_a_submission_with_decoding_hints() {
+    let mut history = History::new();
+    let Submission::Instructions(mut batch) = history.create_proven_trade("A1") else { unreachable!() };
+    history.add_block(Vec::new());
+    batch.hints.trades.push(Default::default());
+    history.add_block(vec![Submission::Instructions(batch)]);
+    assert_eq!(history.find_violation(), (2, Violation::WrongSubmission { index: 0 }));
+}
+
+#[test]
+fn read_exports_of_versions_1_and_2_only() {
+    const VERSION_OFFSET: usize = 8;
+    let history = History::with_trading_day();
+    let mut bytes = history.encode_file();
+    assert_eq!(bytes[VERSION_OFFSET], 2);
+    let results = [0, 1, 2, 3].map(|version| {
+        bytes[VERSION_OFFSET] = version;
+        history.audit_file(&bytes).is_ok()
+    });
+    assert_eq!(results, [false, true, true, false]);
+}
+
+#[test]
+fn upgrade_an_archive_of_version_1_before_appending_and_refuse_version_3() {
+    let (directory, network_id) = (tempfile::tempdir().unwrap(), vireo_protocol::NetworkId([1; 32]));
+    drop(ArchiveWriter::open(directory.path(), network_id).unwrap());
+    let path = directory.path().join("archive.json");
+    let read_format = || std::fs::read_to_string(&path).unwrap();
+    let current_format = read_format();
+    let write_version = |version: u32| {
+        let format = current_format.replace("\"version\": 2", &format!("\"version\": {version}"));
+        std::fs::write(&path, format).unwrap();
+    };
+
+    write_version(1);
+    ArchiveReader::open(directory.path(), network_id).unwrap();
+    assert_ne!(read_format(), current_format);
+    drop(ArchiveWriter::open(directory.path(), network_id).unwrap());
+    assert_eq!(read_format(), current_format);
+
+    write_version(3);
+    assert!(matches!(
+        ArchiveWriter::open(directory.path(), network_id),
+        Err(ArchiveError::UnsupportedVersion(3))
+    ));
 }
 
 #[test]
@@ -306,4 +470,26 @@ fn refuse_a_history_without_blocks() {
         history.audit_file(&history.encode_file()).unwrap_err().to_string(),
         "the history has no block"
     );
+}
+
+#[test]
+fn report_a_trade_of_a_frozen_account_at_a_height_without_proofs() {
+    let mut history = History::new();
+    let batch = history.create_proven_trade("frozen");
+    let action = ChangeAction::FreezeAccount { account: derive_test_key("dealer-1") };
+    let freeze = Submission::Change(Box::new(history.chain.network.sign_change(action, Vec::new())));
+    history.add_block(vec![batch, freeze]);
+    let batch = history.create_proven_trade("refused");
+    history.add_block(vec![batch]);
+    assert_eq!(history.audit_file(&history.encode_file()).unwrap().trade_count, 1);
+
+    // The committee certifies the trade after the freeze. Their streams are disjoint, so every sequence stays valid.
+    history.blocks.truncate(1);
+    let block = &mut history.blocks[0];
+    let freeze = block.certified.records.pop().unwrap();
+    block.certified.records.insert(0, freeze);
+    block.submissions.fill(None);
+    history.certify_records(1);
+
+    assert_eq!(history.find_violation(), (1, Violation::FrozenAccount(derive_test_key("dealer-1"))));
 }

@@ -1,5 +1,6 @@
 //! The steps of the ceremony that every firm takes.
 
+mod replicas;
 mod settings;
 
 use std::path::PathBuf;
@@ -7,14 +8,19 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::{Deserialize, de::DeserializeOwned, de::value::StrDeserializer};
-use vireo_deployment::Endpoints;
+use vireo_deployment::{Endpoints, ReplicaCount};
 use vireo_genesis::{
-    KeyPurpose, Layout, NodeAddresses, NodeDescriptors, NodeOptions, PlaintextRoles, compute_file_digest,
-    configure_node, create_key, create_node, move_node,
+    KeyPurpose, Layout, NodeAddresses, NodeDescriptor, NodeDescriptors, NodeOptions, PlaintextRoles,
+    ReplicaLinks, compute_file_digest, configure_node, copy_tls_files, create_issuer_successor, create_key,
+    create_node, move_node, split_process_name,
 };
-use vireo_runtime::Role;
+use vireo_runtime::{NodeConfig, Role};
 
-use self::settings::NodeSettings;
+use self::{
+    replicas::{create_links, describe_placement, replicate_gateway},
+    settings::NodeSettings,
+};
+use crate::output::InvalidArgument;
 
 #[derive(clap::Args)]
 pub struct CeremonyArguments<Command: clap::Subcommand> {
@@ -33,11 +39,18 @@ pub enum NodeStep {
         node: NamedAddresses,
         #[arg(long, value_parser = parse_keyword::<Role>(&["settlement", "decision", "instruction", "gateway", "issuer", "challenger"]))]
         role: Role,
+        /// For a gateway: its replicas. With 1, a lost disk loses what it has acknowledged
+        #[arg(long, value_name = "COUNT", env = "VIREO_REPLICA_COUNT", value_enum, default_value_t)]
+        replica_count: ReplicaCount,
+        /// For an issuer's new key: its present node in this directory, whose account the new node keeps
+        #[arg(long, value_name = "NAME")]
+        replaces: Option<String>,
         #[command(flatten)]
         settings: NodeSettings,
     },
     /// Change keys of a node's configuration. They apply when the node next starts
     ConfigureNode {
+        /// A node, or one replica as GATEWAY.INDEX
         #[arg(long)]
         name: String,
         #[command(flatten)]
@@ -45,6 +58,8 @@ pub enum NodeStep {
     },
     /// Give a node other addresses, and sign a new descriptor
     MoveNode(NamedAddresses),
+    /// Turn a stopped gateway with one replica into three, and sign a new descriptor
+    AddReplicas(NamedAddresses),
     /// Generate an operator's key or that of a venue's bond account, and write its descriptor
     CreateKey {
         #[arg(long)]
@@ -61,17 +76,24 @@ pub struct NamedAddresses {
     /// The node's name in the plan
     #[arg(long)]
     name: String,
-    /// Where other nodes reach it
+    /// Where other nodes reach it. For replicas on three hosts, list one address for each, with commas
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
     /// For a settlement node: where the other settlement nodes reach it for consensus
     #[arg(long, value_name = "HOST:PORT")]
     consensus_address: Option<String>,
+    /// For a gateway: where its three replicas reach each other [default: on loopback]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    replica_addresses: Vec<String>,
 }
 
 impl NamedAddresses {
-    fn into_parts(self) -> (String, NodeAddresses) {
-        (self.name, NodeAddresses { address: self.address, consensus_address: self.consensus_address })
+    fn into_parts(self) -> (String, NodeAddresses, Vec<String>) {
+        (
+            self.name,
+            NodeAddresses { address: self.address, consensus_address: self.consensus_address },
+            self.replica_addresses,
+        )
     }
 }
 
@@ -88,26 +110,68 @@ impl NodeStep {
     pub fn run<Roles: PlaintextRoles>(self, layout: &Layout) -> Result<String> {
         let describe_publication =
             |name: &str| format!("Publish {}", layout.get_descriptor_file(name).display());
+        let refuse_links =
+            |name: &str| InvalidArgument::new("--replica-addresses", format!("{name} has no replicas"));
         Ok(match self {
-            Self::CreateNode { node, role, settings } => {
-                let (name, addresses) = node.into_parts();
-                let node = create_node::<Roles>(
-                    layout,
-                    &NodeOptions { name, role, addresses },
-                    settings.into_editor()?,
-                )?;
-                format!("Key: {}\n{}", node.key, describe_publication(&node.name))
+            Self::CreateNode { node, role, replica_count, replaces, settings } => {
+                let (name, addresses, replica_addresses) = node.into_parts();
+                let links = match (role, replica_count) {
+                    (Role::Gateway, ReplicaCount::Three) => {
+                        Some(create_links(&addresses, replica_addresses)?)
+                    }
+                    (Role::Gateway, _) if addresses.address.contains(',') => {
+                        return Err(InvalidArgument::new("--address", "one replica has one address").into());
+                    }
+                    _ if replica_addresses.is_empty() => None,
+                    _ => return Err(refuse_links(&name).into()),
+                };
+                let options = NodeOptions { name, role, addresses };
+                let edit_config = settings.into_editor(true)?;
+                let NodeDescriptor { name, key, .. } = match replaces {
+                    Some(predecessor) => {
+                        create_issuer_successor::<Roles>(layout, &options, &predecessor, edit_config)?
+                    }
+                    None => create_node::<Roles>(layout, &options, edit_config)?,
+                };
+                if let Some(links) = links {
+                    replicate_gateway::<Roles>(layout, &name, &options.addresses, &links)?;
+                }
+                format!("Key: {key}\n{}{}", describe_placement(layout, &name)?, describe_publication(&name))
             }
             Self::ConfigureNode { name, settings } => {
-                configure_node(layout, &name, settings.into_editor()?)?;
+                let is_node = split_process_name(&name).1.is_none();
+                configure_node(layout, &name, settings.into_editor(is_node)?)?;
+                if is_node {
+                    copy_tls_files(layout, &name)?;
+                }
                 Endpoints::refresh_file(layout)?;
                 format!("Wrote {}", layout.get_config_file(&name).display())
             }
             Self::MoveNode(node) => {
-                let (name, addresses) = node.into_parts();
-                let descriptor = move_node::<Roles>(layout, &name, &addresses, |_| {})?;
-                Endpoints::save_moved_node(layout, &descriptor)?;
-                describe_publication(&descriptor.name)
+                let (name, addresses, replica_addresses) = node.into_parts();
+                let links = (!replica_addresses.is_empty())
+                    .then(|| ReplicaLinks::new(replica_addresses))
+                    .transpose()?;
+                if links.is_some() && NodeConfig::load(layout.get_config_file(&name))?.replica_index.is_none()
+                {
+                    return Err(refuse_links(&name).into());
+                }
+                let adjust_config =
+                    |config: &mut NodeConfig| links.iter().for_each(|links| links.configure_replica(config));
+                Endpoints::save_moved_node(
+                    layout,
+                    &move_node::<Roles>(layout, &name, &addresses, adjust_config)?,
+                )?;
+                describe_placement(layout, &name)? + &describe_publication(&name)
+            }
+            Self::AddReplicas(node) => {
+                let (name, addresses, replica_addresses) = node.into_parts();
+                let links = create_links(&addresses, replica_addresses)?;
+                Endpoints::save_moved_node(
+                    layout,
+                    &replicate_gateway::<Roles>(layout, &name, &addresses, &links)?,
+                )?;
+                describe_placement(layout, &name)? + &describe_publication(&name)
             }
             Self::CreateKey { name, purpose } => {
                 format!("Key: {}\n{}", create_key(layout, &name, purpose)?.key, describe_publication(&name))

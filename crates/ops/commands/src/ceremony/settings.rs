@@ -4,12 +4,21 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use toml::{Table, Value};
+use vireo_genesis::is_first_on_host;
 use vireo_runtime::{NodeConfig, Role};
 
 use crate::output::InvalidArgument;
 
 /// The node's descriptor or the files that `create-node` writes depend on these.
-const FIXED_KEYS: [&str; 4] = ["name", "role", "key_file", "members_file"];
+const FIXED_KEYS: [&str; 5] = ["name", "role", "key_file", "members_file", "replica_index"];
+/// Two processes on one host cannot share the values of these.
+const EXCLUSIVE_KEYS: [&str; 5] = [
+    "data_directory",
+    "log_file",
+    "metrics_listen_address",
+    "console_listen_address",
+    "replica_listen_address",
+];
 
 #[derive(clap::Args)]
 pub struct NodeSettings {
@@ -44,8 +53,12 @@ fn apply_entries(config: &NodeConfig, entries: &Table) -> Result<NodeConfig> {
 }
 
 impl NodeSettings {
-    /// Checks each key and the type of its value, and returns the function that sets them.
-    pub(super) fn into_editor(self) -> Result<impl FnOnce(&mut NodeConfig), InvalidArgument> {
+    /// Checks each key and the type of its value, and returns the function that sets them. With
+    /// `is_for_all_replicas`, only the first replica on each host gets the [`EXCLUSIVE_KEYS`].
+    pub(super) fn into_editor(
+        self,
+        is_for_all_replicas: bool,
+    ) -> Result<impl Fn(&mut NodeConfig), InvalidArgument> {
         let mut entries = Table::from_iter(self.entries);
         for (key, address) in [
             ("metrics_listen_address", self.metrics_address),
@@ -58,6 +71,10 @@ impl NodeSettings {
         let template = NodeConfig::new(String::new(), Role::Settlement, (Ipv4Addr::LOCALHOST, 0).into());
         apply_entries(&template, &entries).map_err(|error| InvalidArgument::new("--set", error))?;
         Ok(move |config: &mut NodeConfig| {
+            let mut entries = entries.clone();
+            if is_for_all_replicas && !is_first_on_host(config) {
+                entries.retain(|key, _| !EXCLUSIVE_KEYS.contains(&key));
+            }
             *config = apply_entries(config, &entries).expect("the entries have deserialized once")
         })
     }

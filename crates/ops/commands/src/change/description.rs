@@ -26,6 +26,9 @@ pub fn summarize_action(action: &ChangeAction) -> String {
             format!("adopt rules {} with the {} proof", rules.version, rules.proof_scheme)
         }
         ChangeAction::ChangeMarket { digest } => format!("change the market to {digest:.16}"),
+        ChangeAction::FreezeAccount { account } => format!("freeze account {account:.16}"),
+        ChangeAction::UnfreezeAccount { account } => format!("unfreeze account {account:.16}"),
+        ChangeAction::ReplaceIssuerKey { account, .. } => format!("replace the key of issuer {account:.16}"),
     }
 }
 
@@ -88,6 +91,15 @@ pub fn describe_change(configuration: &Configuration, change: &Change) -> String
             })
             .into(),
         ChangeAction::ChangeMarket { digest } => vec![("market", digest.to_string())],
+        ChangeAction::FreezeAccount { account } | ChangeAction::UnfreezeAccount { account } => {
+            list_keys("account", &[account])
+        }
+        ChangeAction::ReplaceIssuerKey { account, key } => [
+            list_keys("issuer", &[account]),
+            list_keys("old key", &[configuration.get_accounts().get_issuer_key(account)]),
+            list_keys("new key", &[key]),
+        ]
+        .concat(),
     });
     for node in &change.addresses {
         let addresses = [("address", Some(&node.address)), ("consensus", node.consensus_address.as_ref())];

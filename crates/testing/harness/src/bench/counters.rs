@@ -83,9 +83,10 @@ impl Counters {
 /// Returns the disk space that the nodes' data directories take, by role.
 pub(super) fn measure_stored_bytes(network: &Network) -> BTreeMap<String, u64> {
     let mut stored_bytes = BTreeMap::new();
-    for node in &network.get_endpoints().nodes {
-        let directory = network.get_layout().get_data_directory(&node.name);
-        *stored_bytes.entry(node.role.to_string()).or_default() += measure_directory_bytes(&directory);
+    for process in network.get_endpoints().list_processes() {
+        let directory = network.get_layout().get_data_directory(&process.name);
+        *stored_bytes.entry(process.node.role.to_string()).or_default() +=
+            measure_directory_bytes(&directory);
     }
     stored_bytes
 }

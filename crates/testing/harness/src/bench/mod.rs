@@ -31,9 +31,9 @@ use self::{
     search::{RunSpec, Search},
 };
 use crate::{
-    faults::check_gateway_indexes,
-    network::{Network, NetworkSpec, Profile},
-    replay::{NetworkChoice, OverloadPolicy, Progress, ReplayOptions, ReplayPlan},
+    faults::fit_topology,
+    network::{Network, NetworkSpec, Profile, Topology},
+    replay::{NetworkChoice, OverloadPolicy, Progress, ReplayOptions, ReplayPlan, read_topology},
 };
 
 pub const REPORT_FILE_NAME: &str = "report.html";
@@ -48,8 +48,9 @@ const ORDERS_PER_ALLOWED_MISS: u64 = 1000;
 pub struct BenchOptions {
     pub output_directory: PathBuf,
     pub profile: Profile,
+    pub topology: Topology,
     pub proof_scheme: ProofScheme,
-    /// A running network, which supplies `profile` and `proof_scheme`. It serves one run, so it excludes `search`.
+    /// A running network, which supplies `profile`, `topology` and `proof_scheme`. It serves one run, so it excludes `search`.
     pub network_directory: Option<PathBuf>,
     /// `seconds` is the full duration, and `rate` applies only without `search`.
     pub generator: GeneratorOptions,
@@ -105,13 +106,14 @@ impl BenchPlan {
             }
             let network = Network::attach(directory).map_err(InvalidBench::Network)?;
             options.profile = network.get_endpoints().profile;
+            options.topology = read_topology(&network, options.topology).map_err(InvalidBench::Network)?;
             options.proof_scheme =
                 network.load_configuration().map_err(InvalidBench::Network)?.parameters.proof_scheme;
         }
         let mut scenario = None;
         if let Some(path) = &options.scenario_file {
             let loaded = scenario.insert(Scenario::load(path, options.profile.get_venue_count())?);
-            check_gateway_indexes(&loaded.faults, options.profile)
+            options.topology = fit_topology(loaded, options.profile, options.topology)
                 .map_err(|message| InvalidBench::Scenario { path: path.clone(), message })?;
             options.generator.challenge_window_ms = loaded.challenge_window_ms;
             options.generator.response_window_ms = loaded.response_window_ms;
@@ -191,6 +193,7 @@ impl BenchPlan {
         let options = ReplayOptions {
             output_directory: directory.path.clone(),
             network,
+            topology: self.options.topology,
             speed: 1.0,
             overload_policy,
             has_history: keeps_run_data,

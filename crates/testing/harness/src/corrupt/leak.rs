@@ -141,6 +141,10 @@ impl<C: Core> Core for LeakingCore<C> {
         self.honest_core.get_next_deadline_ms()
     }
 
+    fn set_cpu_pressure(&mut self, pressure: vireo_runtime::CpuPressure) {
+        self.honest_core.set_cpu_pressure(pressure);
+    }
+
     fn is_ready(&self) -> bool {
         self.honest_core.is_ready()
     }

@@ -199,6 +199,10 @@ impl Core for ForgingCore {
         self.honest_core.get_next_deadline_ms().into_iter().chain(self.client.get_next_deadline_ms()).min()
     }
 
+    fn set_cpu_pressure(&mut self, pressure: vireo_runtime::CpuPressure) {
+        self.honest_core.set_cpu_pressure(pressure);
+    }
+
     fn is_ready(&self) -> bool {
         self.honest_core.is_ready()
     }

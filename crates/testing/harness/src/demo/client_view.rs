@@ -72,6 +72,7 @@ fn describe_trade(workload: &Workload, order: &Order, trade: &TradeStatus) -> Ve
         TradeStage::Challenged { .. } => vec!["claim challenged".into()],
         TradeStage::Defended => vec!["claim defended".into()],
         TradeStage::Rejected(_) => vec!["claim rejected, cash refunded".into()],
+        TradeStage::Booked(_) => vec![format!("booked with {dealer}")],
         TradeStage::Settled(_) => {
             let mut texts = vec![format!("settled with {dealer}")];
             for (instrument, line) in lines {

@@ -13,16 +13,21 @@ use futures_util::{
     stream::{self, BoxStream, SelectAll},
 };
 use vireo_gateway::api::{
-    ApiError, ClientConfig, EventKind, GatewayClient, MemberEvent, OrderState, StreamItem, TradeStatus,
+    ApiError, ClientConfig, CreditLimit, ErrorCode, EventKind, GatewayClient, MemberEvent, OrderMode,
+    OrderState, SettlementReceipt, StreamItem, TradeStatus,
 };
 use vireo_issuer::IssuerClient;
-use vireo_market::{Asset, MemberId};
-use vireo_protocol::Receipt;
+use vireo_market::{Asset, MemberId, Tenor};
+use vireo_protocol::{Nullifier, Receipt};
 use vireo_runtime::Role;
 use vireo_wallet::split_deposit;
 use vireo_workload::{Order, Workload};
 
 use crate::{network::Network, replay::create_new_order};
+
+/// In US cents, for each counterparty.
+const MAX_OPEN_VALUE: u64 = 10_000_000_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// All that a client saw of one order.
 pub(super) struct Observation {
@@ -44,7 +49,7 @@ impl<'a> Members<'a> {
         let endpoints = network.get_endpoints();
         let (mut gateways, mut events) = (HashMap::new(), SelectAll::new());
         for node in endpoints.nodes.iter().filter(|node| node.role == Role::Gateway) {
-            let config = ClientConfig::new(node.read_operator_key()?, node.key, node.address.clone());
+            let config = ClientConfig::new(node.read_operator_key()?, node.key, node.join_addresses());
             let client = GatewayClient::start(config).await?;
             let items = stream::unfold(client.subscribe_events(true), |mut items| async move {
                 Some((items.receive_item().await, items))
@@ -85,16 +90,56 @@ impl<'a> Members<'a> {
             .collect())
     }
 
+    /// Lets the client of `order` and each of its dealers grant each other credit for T+0.
+    pub async fn grant_credit(&self, order: &Order) -> Result<()> {
+        let limit = CreditLimit {
+            currency: "USD".parse()?,
+            max_open_value: MAX_OPEN_VALUE,
+            max_tenor_days: 0,
+            max_overdue_value: None,
+        };
+        let (client, dealers) = (
+            &self.workload.get_member(order.client_index).id,
+            create_new_order(self.workload, order).dealers,
+        );
+        for dealer in &dealers {
+            self.get_gateway(dealer)
+                .set_credit_limits(dealer.clone(), [(client.clone(), limit)].into())
+                .await?;
+        }
+        let limits = dealers.into_iter().map(|dealer| (dealer, limit)).collect();
+        self.get_gateway(client).set_credit_limits(client.clone(), limits).await?;
+        Ok(())
+    }
+
+    pub async fn wait_for_settlement(
+        &self,
+        member: &MemberId,
+        nullifier: Nullifier,
+    ) -> Result<SettlementReceipt> {
+        loop {
+            match self.get_gateway(member).get_settlement_receipt(member.clone(), nullifier).await {
+                Err(ApiError { code: ErrorCode::NotFound, .. }) => tokio::time::sleep(POLL_INTERVAL).await,
+                result => return Ok(result?),
+            }
+        }
+    }
+
     /// Submits `order`, quotes for its dealers, and returns once its trade is final. `handle_first_status` runs
-    /// when the trade reaches the ledger.
+    /// when the trade reaches the ledger. With a `tenor`, the order is netted.
     pub async fn trade_order(
         &mut self,
         order: &Order,
+        tenor: Option<Tenor>,
         handle_first_status: impl AsyncFnOnce(&GatewayClient, &TradeStatus) -> Result<()>,
     ) -> Result<Observation> {
         let client = &self.workload.get_member(order.client_index).id;
         let (gateway, sent_at) = (self.get_gateway(client).clone(), Instant::now());
-        gateway.submit_order(client.clone(), create_new_order(self.workload, order)).await?;
+        let mut new_order = create_new_order(self.workload, order);
+        if tenor.is_some() {
+            new_order.mode = OrderMode::Netted(tenor);
+        }
+        gateway.submit_order(client.clone(), new_order).await?;
         let (mut states, mut handle_first_status) = (Vec::new(), Some(handle_first_status));
         loop {
             let item = self.events.next().await.context("the network has no gateway")??;

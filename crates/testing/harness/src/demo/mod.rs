@@ -1,4 +1,4 @@
-//! Six trades on a real network, each shown from the client's side and from a settlement node's, and each checked.
+//! Seven trades on a real network, each shown from the client's side and from a settlement node's, and each checked.
 
 mod client_view;
 mod members;
@@ -25,7 +25,7 @@ use self::{
 use crate::{
     corrupt::Forger,
     faults::NodeFaults,
-    network::{Network, NetworkSpec, Profile, create_network},
+    network::{Network, NetworkSpec, Profile, Topology, create_network},
 };
 
 const PROFILE: Profile = Profile::Small;
@@ -90,19 +90,24 @@ pub struct Check {
 /// Runs the demo on a new network in a temporary directory. `executable` is the program that runs the nodes.
 ///
 /// The processes and the directory are gone when this returns, and also if the future is dropped.
-pub async fn run_demo(executable: &Path, show_event: &dyn Fn(DemoEvent)) -> Result<()> {
+pub async fn run_demo(executable: &Path, topology: Topology, show_event: &dyn Fn(DemoEvent)) -> Result<()> {
     let started_at = Instant::now();
     let directory = TempDir::with_prefix("vireo-demo-").context("cannot create a temporary directory")?;
     let path = directory.path();
     WORKLOAD_FILES.iter().try_for_each(|(name, text)| fs::write(path.join(name), text))?;
     let workload = Workload::load(path)?;
-    create_network(path, &NetworkSpec::from_workload(PROFILE, &workload), executable).await?;
+    create_network(
+        path,
+        &NetworkSpec { topology, ..NetworkSpec::from_workload(PROFILE, &workload) },
+        executable,
+    )
+    .await?;
     let (network, forgers) = Network::start_with(path, executable, install_forgers).await?;
 
     let members = Members::connect(&network, &workload).await?;
     members.deposit_holdings(&network).await?;
     show_event(DemoEvent::Started {
-        process_count: network.get_endpoints().nodes.len(),
+        process_count: network.get_endpoints().list_processes().len(),
         duration: started_at.elapsed(),
         challenge_window_ms: workload.scenario.challenge_window_ms,
         response_window_ms: workload.scenario.response_window_ms,

@@ -19,7 +19,9 @@ pub(super) fn get_reference(event: &Event) -> Option<&TradeReference> {
 /// Returns the effects of the trade that `event` puts on the ledger.
 pub(super) fn get_effects(event: &Event) -> Option<&TradeEffects> {
     match event {
-        Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => Some(effects),
+        Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. } => {
+            Some(effects)
+        }
         _ => None,
     }
 }
@@ -35,9 +37,22 @@ pub(super) fn list_node_rows(receipts: &[Receipt]) -> Vec<Row> {
 }
 
 fn describe_event(event: &Event) -> Vec<String> {
+    match event {
+        Event::SetTendered(tendered) => return vec![format!("SetTendered, by {:.8}", tendered.set.tenderer)],
+        Event::SetReleased { .. } => return vec!["SetReleased".into()],
+        Event::SetSettled(set) => {
+            let nets = set
+                .positions
+                .iter()
+                .map(|position| format!("  net       {:.8} of asset {:.8}", position.net, position.asset));
+            return [format!("SetSettled, by {:.8}", set.counterparty)].into_iter().chain(nets).collect();
+        }
+        _ => {}
+    }
     let Some(TradeReference { nullifier, venue, .. }) = get_reference(event) else { return Vec::new() };
     let mut texts = match event {
         Event::TradeSettled(_) => vec![format!("TradeSettled, from venue {venue}")],
+        Event::TradeBooked(_) => vec![format!("TradeBooked, from venue {venue}")],
         Event::ClaimAccepted { .. } => vec![format!("ClaimAccepted, from venue {venue}")],
         Event::ClaimChallenged { challenger, .. } => vec![format!("ClaimChallenged, by {challenger:.8}")],
         Event::ClaimDefended { .. } => vec!["ClaimDefended".into()],

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, Result};
 use vireo_ceremony::LoadMarket;
 use vireo_crypto::PublicKey;
-use vireo_gateway::api::{GatewayClient, TradeStage, TradeStatus};
-use vireo_market::{Asset, Market, MemberId};
+use vireo_gateway::api::{GatewayClient, SettlementReceipt, TradeStage, TradeStatus};
+use vireo_market::{Asset, Market, MemberId, Tenor};
 use vireo_protocol::{
     Configuration, Event, Receipt, Refusal, Side, VenueId,
     limits::{SETTLEMENT_NODE_COUNT, VENUE_COMMITTEE_SIZE},
@@ -14,7 +14,7 @@ use vireo_protocol::{
 use vireo_workload::{Order, Workload};
 
 use super::{
-    Check, DemoEvent,
+    Check, DemoEvent, Row,
     client_view::{group_digits, list_client_rows},
     members::{Members, Observation},
     node_view::{get_effects, get_reference, list_node_rows},
@@ -38,18 +38,21 @@ pub(super) struct Scene {
     pub description: &'static str,
     order_id: &'static str,
     attack: Attack,
+    /// With one, the order is netted.
+    tenor: Option<Tenor>,
     /// The dealer and each line's cash, in cents, of the trade that reaches the ledger.
     expected_dealer: &'static str,
     expected_cash: &'static [u64],
 }
 
-pub(super) const SCENES: [Scene; 6] = [
+pub(super) const SCENES: [Scene; 7] = [
     Scene {
         title: "A bond trade",
         description: "The client asks three dealers for a price. The venue posts a claim backed by its bond, and the \
                       claim settles when nobody has challenged it within the window.",
         order_id: "bond",
         attack: Attack::None,
+        tenor: None,
         expected_dealer: "BirchCapital",
         expected_cash: &[515_735_022],
     },
@@ -59,6 +62,7 @@ pub(super) const SCENES: [Scene; 6] = [
                       trade settles at once.",
         order_id: "fx",
         attack: Attack::None,
+        tenor: None,
         expected_dealer: "AlderBank",
         expected_cash: &[268_836_449],
     },
@@ -68,6 +72,7 @@ pub(super) const SCENES: [Scene; 6] = [
                       three lines, and all six legs move in one record or none does.",
         order_id: "package",
         attack: Attack::None,
+        tenor: None,
         expected_dealer: "CedarMarkets",
         expected_cash: &[307_317_323, 271_039_604, 292_913_390],
     },
@@ -77,6 +82,7 @@ pub(super) const SCENES: [Scene; 6] = [
                       which reveals no price, and the challenger's bond goes to the venue.",
         order_id: "defended",
         attack: Attack::Challenge,
+        tenor: None,
         expected_dealer: "AlderBank",
         expected_cash: &[183_978_935],
     },
@@ -86,6 +92,7 @@ pub(super) const SCENES: [Scene; 6] = [
                       finds no certified decision behind the claim and challenges it, and no evidence can exist.",
         order_id: "false-claim",
         attack: Attack::FalseClaim,
+        tenor: None,
         expected_dealer: "AlderBank",
         expected_cash: &[429_460_108],
     },
@@ -95,8 +102,19 @@ pub(super) const SCENES: [Scene; 6] = [
                       the order's nullifier, which the ledger consumes once.",
         order_id: "double",
         attack: Attack::DoubleSubmission,
+        tenor: None,
         expected_dealer: "CedarMarkets",
         expected_cash: &[172_535_598],
+    },
+    Scene {
+        title: "A netted trade",
+        description: "The client buys more bonds than its dollars pay for, and sells euros for the rest. The trade is \
+                      booked on credit for T+0, and the two gateways settle one net amount of each asset.",
+        order_id: "netted",
+        attack: Attack::None,
+        tenor: Some(Tenor::BusinessDays(0)),
+        expected_dealer: "BirchCapital",
+        expected_cash: &[2_953_411_534, 749_401_088],
     },
 ];
 
@@ -154,11 +172,17 @@ impl<'a> Demo<'a> {
             Some(holdings) => holdings,
             None => self.read_holdings(client, 0).await?,
         };
-        let observation = self.trade_order(order, scene.attack).await?;
-        let receipts = self.read_stored_receipts(client, &observation, scene.attack).await?;
+        let observation = self.trade_order(order, scene).await?;
+        let mut receipts = self.read_stored_receipts(client, &observation, scene.attack).await?;
+        let mut client_rows = list_client_rows(self.workload, order, &observation);
+        let mut settlement = None;
+        if scene.tenor.is_some() {
+            settlement = Some(self.follow_obligation(client, &observation.trade, &mut receipts).await?);
+            client_rows.push(Row::new("then", "settled net"));
+        }
         (self.show_event)(DemoEvent::Compared {
             client_name: client.to_string(),
-            client_rows: list_client_rows(self.workload, order, &observation),
+            client_rows,
             node_name: self.node.name.clone(),
             node_rows: list_node_rows(&receipts),
         });
@@ -167,14 +191,19 @@ impl<'a> Demo<'a> {
         let after = self.read_holdings(client, height).await?;
         self.check_trade(scene, order, &observation.trade, &before, &after);
         self.check_attack(scene.attack, &observation.trade, &receipts, &before, &after);
+        settlement
+            .inspect(|settlement| self.check_settlement(settlement, order, &observation.trade, &before));
         self.check_receipt(&observation.receipt, &receipts);
         self.check_privacy(order, &observation.trade, &receipts)?;
         self.holdings = Some(after);
         Ok(())
     }
 
-    async fn trade_order(&mut self, order: &Order, attack: Attack) -> Result<Observation> {
-        let (network, forgers) = (self.network, &self.forgers);
+    async fn trade_order(&mut self, order: &Order, scene: &Scene) -> Result<Observation> {
+        let (network, forgers, attack) = (self.network, &self.forgers, scene.attack);
+        if scene.tenor.is_some() {
+            self.members.grant_credit(order).await?;
+        }
         if attack == Attack::FalseClaim {
             set_forging(network, forgers, true)?;
         }
@@ -183,7 +212,41 @@ impl<'a> Demo<'a> {
             Attack::FalseClaim => set_forging(network, forgers, false),
             Attack::None | Attack::DoubleSubmission => Ok(()),
         };
-        self.members.trade_order(order, handle_first_status).await
+        self.members.trade_order(order, scene.tenor, handle_first_status).await
+    }
+
+    /// Waits until the booked `trade` has settled, and appends the node's records of its sets to `receipts`.
+    async fn follow_obligation(
+        &mut self,
+        client: &MemberId,
+        trade: &TradeStatus,
+        receipts: &mut Vec<Receipt>,
+    ) -> Result<SettlementReceipt> {
+        let settlement = self.members.wait_for_settlement(client, trade.nullifier).await?;
+        let is_final = |receipt: &Receipt| matches!(receipt.get_event(), Event::SetSettled(_));
+        self.node
+            .read_receipts(settlement.client, &mut self.stored_receipts, |stored| stored.iter().any(is_final))
+            .await?;
+        receipts.extend(
+            self.stored_receipts.iter().filter(|receipt| receipt.get_event().find_set().is_some()).cloned(),
+        );
+        Ok(settlement)
+    }
+
+    fn check_settlement(
+        &self,
+        settlement: &SettlementReceipt,
+        order: &Order,
+        trade: &TradeStatus,
+        before: &Holdings,
+    ) {
+        let cash_asset = self.workload.get_instrument(order.lines[0].instrument_index).get_cash_asset();
+        self.show_check(
+            i128::from(trade.lines[0].cash) > before.client_totals[&cash_asset]
+                && settlement.obligation.nullifier == trade.nullifier
+                && settlement.verify(&self.configuration, &mut rand::rng()).is_ok(),
+            "The bonds cost more than the client's dollars, and a second receipt proves that the trade has settled",
+        );
     }
 
     /// Returns the settlement node's records of the trade, once it has the final one and any expected refusal.
@@ -251,7 +314,7 @@ impl<'a> Demo<'a> {
         }
         self.show_check(
             has_expected_terms
-                && matches!(trade.stage, TradeStage::Settled(_))
+                && matches!(trade.stage, TradeStage::Settled(_) | TradeStage::Booked(_))
                 && after.client_totals == expected_totals,
             "The best quote settled, and the client's balances moved by exactly this trade",
         );

@@ -7,15 +7,20 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use vireo_protocol::VenueId;
 use vireo_runtime::Role;
-use vireo_workload::{FaultAction, Scenario};
+use vireo_workload::{Fault, FaultAction, ReplicaChoice, Scenario};
 
-use super::{NodeFaults, state::FaultState};
+use super::{
+    NodeFaults,
+    state::{ActiveFaults, FaultState},
+    targets::{list_nodes, list_possible_processes, merge_replicas},
+};
 use crate::{
     challenger::{ChallengerCall, Flood, call_challenger},
     corrupt::Forger,
@@ -30,6 +35,7 @@ pub struct AppliedFault {
     /// The zero-based position among the scenario's faults.
     pub fault_index: usize,
     pub action: FaultAction,
+    /// A gateway's own name stands for all of its replicas.
     pub nodes: Vec<String>,
     /// The fault was in force from `started_ms` to `ended_ms` at least.
     pub started_ms: u64,
@@ -68,6 +74,7 @@ impl fmt::Display for FaultReport {
 pub(crate) fn list_new_network_features(scenario: &Scenario) -> impl Iterator<Item = &'static str> {
     let has_action = |action| scenario.faults.iter().any(|fault| fault.action == action);
     [
+        ("sites", scenario.sites.is_some()),
         ("a partition", has_action(FaultAction::Partition)),
         ("clock_skew", has_action(FaultAction::ClockSkew)),
         ("link_delay_ms", scenario.faults.iter().any(|fault| fault.link_delay_ms.is_some())),
@@ -76,6 +83,7 @@ pub(crate) fn list_new_network_features(scenario: &Scenario) -> impl Iterator<It
             scenario.faults.iter().any(|fault| fault.disk_operations_per_second.is_some()),
         ),
         ("false_claims", !scenario.false_claims.is_empty()),
+        ("rolls", !scenario.rolls.is_empty()),
     ]
     .into_iter()
     .filter_map(|(feature, is_used)| is_used.then_some(feature))
@@ -113,7 +121,7 @@ impl<'a> FaultInjector<'a> {
     pub fn prepare(scenario: &'a Scenario, network: &mut Network) -> Result<Self> {
         let directory = TempDir::with_prefix_in("faults-", network.get_layout().get_directory())?;
         let mut node_faults = BTreeMap::<String, NodeFaults>::new();
-        let state = FaultState::new(&scenario.faults, network, directory.path(), &mut node_faults)?;
+        let state = FaultState::new(scenario, network, directory.path(), &mut node_faults)?;
         let mut forgers = BTreeMap::new();
         for venue in scenario.false_claims.iter().map(|claims| claims.venue).collect::<BTreeSet<_>>() {
             let forger = Forger::create(network.get_layout(), venue, directory.path())?;
@@ -132,12 +140,17 @@ impl<'a> FaultInjector<'a> {
         })
     }
 
-    /// Saves the data directories that a rollback restores.
+    /// Saves the data directories that a rollback restores, and waits until the nodes have recovered from that pause.
     pub async fn save_snapshots(&self, network: &Arc<Network>) -> Result<()> {
-        self.update_state(network, |state, network| state.save_snapshots(network)).await
+        if self.scenario.faults.iter().any(|fault| fault.action == FaultAction::Rollback) {
+            self.update_state(network, |state, network| state.save_snapshots(network)).await?;
+            network.wait_until_ready().await?;
+        }
+        Ok(())
     }
 
-    /// Applies the scenario while `trading` runs. Then it ends every fault, and waits for the nodes to recover.
+    /// Applies the scenario while `trading` runs. Then it ends every fault that has a duration, and waits until the
+    /// nodes that no other fault names have recovered.
     pub async fn run_with<T>(
         &self,
         network: &Arc<Network>,
@@ -180,8 +193,9 @@ impl<'a> FaultInjector<'a> {
         let mut steps = BTreeMap::<u64, Step>::new();
         for (fault_index, fault) in self.scenario.faults.iter().enumerate() {
             steps.entry(fault.at_ms).or_default().started_faults.push(fault_index);
-            let end_step = steps.entry(fault.at_ms + fault.duration_ms).or_default();
-            if fault.duration_ms == 0 {
+            let Some(duration_ms) = fault.duration_ms else { continue };
+            let end_step = steps.entry(fault.at_ms + duration_ms).or_default();
+            if duration_ms == 0 {
                 end_step.momentary_faults.push(fault_index);
             } else {
                 end_step.ended_faults.push(fault_index);
@@ -209,8 +223,15 @@ impl<'a> FaultInjector<'a> {
             active_faults.extend(self.start_faults(run, step.started_faults).await?);
             ended_faults.extend(self.end_faults(run, step.momentary_faults, &mut active_faults).await?);
         }
-        let fault_indexes = active_faults.keys().copied().collect();
+        let has_duration = |fault_index: &usize| self.scenario.faults[*fault_index].duration_ms.is_some();
+        if active_faults.keys().any(|fault_index| !has_duration(fault_index)) {
+            self.is_trading_finished.subscribe().wait_for(|&is_finished| is_finished).await?;
+        }
+        let fault_indexes = active_faults.keys().copied().filter(has_duration).collect();
         ended_faults.extend(self.end_faults(run, fault_indexes, &mut active_faults).await?);
+        self.update_state(run.network, |state, network| state.kill_faulty_processes(network)).await?;
+        let ended_ms = run.clock.compute_replay_ms(run.history.get_time_us()) as u64;
+        ended_faults.extend(active_faults.into_values().map(|fault| AppliedFault { ended_ms, ..fault }));
         ended_faults.sort_by_key(|fault| fault.fault_index);
         Ok(ended_faults)
     }
@@ -220,17 +241,22 @@ impl<'a> FaultInjector<'a> {
         run: Run<'_>,
         fault_indexes: Vec<usize>,
     ) -> Result<Vec<(usize, AppliedFault)>> {
-        let started = fault_indexes.clone();
-        self.update_state(run.network, move |state, network| state.start_faults(network, &started)).await?;
-        let record_start = |fault_index: usize| {
+        let mut faults = ActiveFaults::new();
+        for fault_index in fault_indexes {
             let fault = &self.scenario.faults[fault_index];
-            let (action, offset_ms) = (fault.action, fault.offset_ms);
-            let nodes = Vec::from_iter(self.state.lock().get_targets(fault_index).clone());
+            let names = (find_processes(fault, run.network).await)
+                .with_context(|| format!("cannot start the fault with at_ms {}", fault.at_ms))?;
+            faults.insert(fault_index, (fault.clone(), names));
+        }
+        let started = faults.clone();
+        self.update_state(run.network, |state, network| state.start_faults(network, started)).await?;
+        let record_start = |(fault_index, (Fault { action, offset_ms, .. }, names))| {
+            let nodes = merge_replicas(&names, run.network.get_endpoints());
             let record = HistoryRecord::FaultStarted { fault_index, action, nodes: nodes.clone(), offset_ms };
             let started_ms = run.clock.compute_replay_ms(run.history.append_record(record)?).ceil() as u64;
             Ok((fault_index, AppliedFault { fault_index, action, nodes, started_ms, ended_ms: started_ms }))
         };
-        fault_indexes.into_iter().map(record_start).collect()
+        faults.into_iter().map(record_start).collect()
     }
 
     async fn end_faults(
@@ -281,4 +307,15 @@ impl<'a> FaultInjector<'a> {
         }
         Ok(())
     }
+}
+
+/// Returns the names of the processes that `fault` applies to now. During a takeover, it waits for the active replica.
+async fn find_processes(fault: &Fault, network: &Network) -> Result<BTreeSet<String>> {
+    let endpoints = network.get_endpoints();
+    if fault.replica != Some(ReplicaChoice::Active) {
+        return Ok(list_possible_processes(fault, endpoints));
+    }
+    let gateways = list_nodes(fault, endpoints.profile);
+    let names = try_join_all(gateways.iter().map(|gateway| network.wait_for_active_replica(gateway))).await?;
+    Ok(names.into_iter().collect())
 }

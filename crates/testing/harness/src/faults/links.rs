@@ -1,172 +1,145 @@
-//! Routes the links that a scenario's faults cut or delay through relays. All other links stay direct.
-//!
-//! Nodes that the same link faults name, and that are equally clients or not, share one relay for each target.
+//! Which links between processes are cut or delayed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use anyhow::Result;
-use vireo_runtime::{Addresses, Role};
+use serde::{Deserialize, Serialize};
+use vireo_runtime::Role;
 use vireo_workload::{Fault, FaultAction};
 
-use super::relay::{LinkState, Relay};
-use crate::network::NodeEndpoint;
-
-/// All that decides whether a node's links are cut or delayed.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct NodeClass {
-    /// Whether the node is outside every committee.
-    is_client: bool,
-    /// The side of each partition that names the node, by fault index.
-    sides: BTreeMap<usize, Side>,
-    /// The `link_delay_ms` of each fault that names the node, by fault index.
-    delays_ms: BTreeMap<usize, u64>,
+/// The state of every link, under one set of active faults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Links {
+    pub site_round_trip_ms: u64,
+    pub processes: Vec<ProcessLinks>,
+    /// The index in `processes` of the process that listens on each address.
+    pub listeners: BTreeMap<String, usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// All that decides whether the links of one process are cut or delayed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ProcessLinks {
+    /// The name of its node, which a gateway's replicas share.
+    node: String,
+    /// Whether the node is outside every committee.
+    is_client: bool,
+    site: Option<String>,
+    /// The side of each active partition that names the process.
+    sides: BTreeSet<Side>,
+    /// Whether one of those partitions has a `site`.
+    is_site_cut_off: bool,
+    /// The longest `link_delay_ms` of the active faults that name the process.
+    send_delay_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Side {
     Named(String),
     /// The partition with this fault index is a side of its own.
     Unnamed(usize),
 }
 
-impl NodeClass {
-    fn new(node: &NodeEndpoint, faults: &[(Fault, BTreeSet<String>)]) -> Self {
-        let (mut sides, mut delays_ms) = (BTreeMap::new(), BTreeMap::new());
-        for (index, (fault, _)) in
-            faults.iter().enumerate().filter(|(_, (_, nodes))| nodes.contains(&node.name))
-        {
-            if fault.action == FaultAction::Partition {
-                sides.insert(index, fault.side.clone().map_or(Side::Unnamed(index), Side::Named));
-            }
-            delays_ms.extend(fault.link_delay_ms.map(|delay_ms| (index, delay_ms)));
+impl ProcessLinks {
+    pub fn new(node: String, role: Role, site: Option<String>) -> Self {
+        let is_client = matches!(role, Role::Gateway | Role::Issuer | Role::Challenger);
+        Self { node, is_client, site, sides: BTreeSet::new(), is_site_cut_off: false, send_delay_ms: 0 }
+    }
+
+    pub fn add_fault(&mut self, fault_index: usize, fault: &Fault) {
+        if fault.action == FaultAction::Partition {
+            self.sides.insert(fault.side.clone().map_or(Side::Unnamed(fault_index), Side::Named));
+            self.is_site_cut_off |= fault.site.is_some();
         }
-        Self {
-            is_client: matches!(node.role, Role::Gateway | Role::Issuer | Role::Challenger),
-            sides,
-            delays_ms,
-        }
+        self.send_delay_ms = self.send_delay_ms.max(fault.link_delay_ms.unwrap_or(0));
     }
 
-    /// Returns the longest delay that an active fault adds to what the node sends.
-    fn compute_send_delay(&self, is_active: impl Fn(usize) -> bool) -> Duration {
-        let delays_ms =
-            self.delays_ms.iter().filter(|(index, _)| is_active(**index)).map(|(_, delay_ms)| *delay_ms);
-        Duration::from_millis(delays_ms.max().unwrap_or(0))
-    }
-
-    fn needs_relay_to(&self, other: &Self) -> bool {
-        !self.delays_ms.is_empty() || !other.delays_ms.is_empty() || self.can_be_cut_from(other)
-    }
-
-    fn list_active_sides(&self, is_active: impl Fn(usize) -> bool) -> BTreeSet<&Side> {
-        self.sides.iter().filter(|(fault_index, _)| is_active(**fault_index)).map(|(_, side)| side).collect()
-    }
-
-    /// A client that no active partition names reaches every side.
-    fn is_cut_from(&self, other: &Self, is_active: impl Fn(usize) -> bool) -> bool {
-        let (sides, other_sides) = (self.list_active_sides(&is_active), other.list_active_sides(&is_active));
-        sides != other_sides
-            && !(self.is_client && sides.is_empty() || other.is_client && other_sides.is_empty())
-    }
-
-    /// Returns whether the link is cut while some one partition is active, or while one names each end.
-    fn can_be_cut_from(&self, other: &Self) -> bool {
-        let fault_indexes = || self.sides.keys().chain(other.sides.keys());
-        fault_indexes().any(|first| {
-            fault_indexes().any(|second| self.is_cut_from(other, |index| index == *first || index == *second))
-        })
+    /// A client that no partition names reaches every side, except another site and its own other replicas.
+    fn bridges_partition_to(&self, other: &Self) -> bool {
+        self.is_client && self.sides.is_empty() && !other.is_site_cut_off && self.node != other.node
     }
 }
 
-#[derive(Default)]
-pub(super) struct Relays {
-    /// By the dialer's class and the target's address, each with the target's class.
-    relays: BTreeMap<(NodeClass, String), (NodeClass, Relay)>,
-}
-
-impl Relays {
-    /// Starts the relays that `dialer` needs, and returns its addresses if it needs any.
-    pub fn route_node(
-        &mut self,
-        dialer: &NodeEndpoint,
-        nodes: &[NodeEndpoint],
-        faults: &[(Fault, BTreeSet<String>)],
-        direct_addresses: &Addresses,
-    ) -> Result<Option<Addresses>> {
-        let (dialer_class, mut addresses) = (NodeClass::new(dialer, faults), direct_addresses.clone());
-        for target in nodes {
-            let target_class = NodeClass::new(target, faults);
-            if target.key == dialer.key || !dialer_class.needs_relay_to(&target_class) {
-                continue;
-            }
-            let consensus_address =
-                addresses.consensus.get_mut(&target.key).filter(|_| dialer.role == Role::Settlement);
-            for address in addresses.rpc.get_mut(&target.key).into_iter().chain(consensus_address) {
-                let (_, relay) = match self.relays.entry((dialer_class.clone(), address.clone())) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => {
-                        entry.insert((target_class.clone(), Relay::start(address.clone())?))
-                    }
-                };
-                *address = relay.get_address().to_owned();
-            }
-        }
-        Ok((addresses != *direct_addresses).then_some(addresses))
+impl Links {
+    pub fn is_cut(&self, first_index: usize, second_index: usize) -> bool {
+        let (first, second) = (&self.processes[first_index], &self.processes[second_index]);
+        first.sides != second.sides
+            && !first.bridges_partition_to(second)
+            && !second.bridges_partition_to(first)
     }
 
-    /// Sets every link to the state that `active_faults` imply.
-    pub fn update_links(&self, active_faults: &BTreeSet<usize>) {
-        let is_active = |index| active_faults.contains(&index);
-        for ((dialer_class, _), (target_class, relay)) in &self.relays {
-            relay.set_state(LinkState {
-                is_cut: dialer_class.is_cut_from(target_class, is_active),
-                dialer_delay: dialer_class.compute_send_delay(is_active),
-                target_delay: target_class.compute_send_delay(is_active),
-            });
-        }
+    /// Returns the time that a byte takes from the sender to the receiver.
+    pub fn compute_delay(&self, sender_index: usize, receiver_index: usize) -> Duration {
+        let (sender, receiver) = (&self.processes[sender_index], &self.processes[receiver_index]);
+        let round_trip_ms = if sender.site == receiver.site { 0 } else { self.site_round_trip_ms };
+        Duration::from_millis(round_trip_ms) / 2 + Duration::from_millis(sender.send_delay_ms)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
+pub(super) mod tests {
+    use super::{super::targets::tests::parse_fault, *};
 
-    fn create_class(is_client: bool, sides: &[(usize, Option<&str>)]) -> NodeClass {
-        let create_side = |&(index, name): &(usize, Option<&str>)| {
-            (index, name.map_or(Side::Unnamed(index), |name| Side::Named(name.into())))
-        };
-        NodeClass { is_client, sides: sides.iter().map(create_side).collect(), delays_ms: BTreeMap::new() }
+    /// Returns two settlement nodes, two replicas of a gateway and the issuer, which alternate between two sites.
+    /// Each of `faults` has its keys and the indexes of its processes.
+    pub fn create_links(site_round_trip_ms: u64, faults: &[(&str, &[usize])]) -> Links {
+        let roles = [Role::Settlement, Role::Settlement, Role::Gateway, Role::Gateway, Role::Issuer];
+        let mut processes: Vec<_> = (["first", "second", "gateway", "gateway", "issuer"].into_iter())
+            .zip(roles)
+            .zip(["a", "b"].into_iter().cycle())
+            .map(|((node, role), site)| ProcessLinks::new(node.into(), role, Some(site.into())))
+            .collect();
+        for (fault_index, (keys, indexes)) in faults.iter().enumerate() {
+            let fault = parse_fault(&format!("committee = 'all'\n{keys}"));
+            indexes.iter().for_each(|&index| processes[index].add_fault(fault_index, &fault));
+        }
+        Links { site_round_trip_ms, processes, listeners: BTreeMap::new() }
+    }
+
+    fn list_cut_peers(faults: &[(&str, &[usize])], index: usize) -> Vec<usize> {
+        let links = create_links(0, faults);
+        let peers: Vec<_> = (0..5).filter(|&peer| links.is_cut(index, peer)).collect();
+        assert!((0..5).filter(|&peer| links.is_cut(peer, index)).eq(peers.clone()));
+        peers
     }
 
     #[test]
-    fn relay_every_link_of_a_slow_node_with_its_longest_active_delay() {
-        let slow = NodeClass { delays_ms: [(0, 300), (1, 50)].into(), ..create_class(false, &[]) };
-        let client = create_class(true, &[]);
-        assert!(slow.needs_relay_to(&slow) && slow.needs_relay_to(&client) && client.needs_relay_to(&slow));
-        assert!(!client.needs_relay_to(&client) && !slow.can_be_cut_from(&create_class(false, &[])));
-        let delays_ms = [0, 1, 2].map(|first| slow.compute_send_delay(|index| index >= first).as_millis());
-        assert_eq!(delays_ms, [300, 50, 0]);
+    fn add_the_longest_active_delay_of_the_sender_to_that_between_sites() {
+        let links = create_links(
+            30,
+            &[
+                ("action = 'slow'\nlink_delay_ms = 300", &[0]),
+                ("action = 'slow'\nlink_delay_ms = 50", &[0, 1]),
+            ],
+        );
+        let delays_ms = [(0, 2), (2, 0), (0, 1), (1, 0), (2, 3)]
+            .map(|(sender, receiver)| links.compute_delay(sender, receiver).as_millis());
+        assert_eq!(delays_ms, [300, 0, 315, 65, 15]);
+        assert!(!links.is_cut(0, 1));
     }
 
     #[test]
     fn cut_named_nodes_from_other_nodes_but_not_from_clients() {
-        let (named, other, client) =
-            (create_class(false, &[(0, None)]), create_class(false, &[]), create_class(true, &[]));
-        assert!(named.is_cut_from(&other, |_| true) && other.is_cut_from(&named, |_| true));
-        assert!(!named.is_cut_from(&other, |_| false));
-        assert!(!named.can_be_cut_from(&named) && !named.can_be_cut_from(&client));
-        assert!(create_class(true, &[(0, None)]).can_be_cut_from(&other));
+        assert_eq!(list_cut_peers(&[("action = 'partition'", &[0])], 0), [1]);
+        assert_eq!(list_cut_peers(&[("action = 'partition'", &[2, 3])], 2), [0, 1]);
+    }
+
+    #[test]
+    fn cut_a_named_replica_from_the_other_replicas() {
+        assert_eq!(list_cut_peers(&[("action = 'partition'", &[2])], 2), [0, 1, 3]);
+    }
+
+    #[test]
+    fn cut_a_site_from_the_clients_of_other_sites() {
+        let faults = [("action = 'partition'\nsite = 1", &[1, 3][..])];
+        assert_eq!([1, 3].map(|index| list_cut_peers(&faults, index)), [[0, 2, 4]; 2]);
     }
 
     #[test]
     fn join_the_active_partitions_of_one_side() {
-        let (first, second) =
-            (create_class(false, &[(0, Some("a"))]), create_class(false, &[(1, Some("a"))]));
-        assert!(!first.is_cut_from(&second, |_| true));
-        assert!(first.is_cut_from(&second, |index| index == 0));
-        assert!(first.is_cut_from(&create_class(false, &[(1, Some("b"))]), |_| true));
+        let (side_a, side_b) = ("action = 'partition'\nside = 'a'", "action = 'partition'\nside = 'b'");
+        assert!(list_cut_peers(&[(side_a, &[0]), (side_a, &[1])], 0).is_empty());
+        assert_eq!(list_cut_peers(&[(side_a, &[0]), (side_b, &[1])], 0), [1]);
     }
 }

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | pause, kill, wipe, rollback | signals, and changes to the data directory of a stopped node |
 //! | slow CPU | alternating SIGSTOP and SIGCONT |
-//! | partition, slow link | TCP relays in this process, on the links that some fault cuts or delays |
+//! | partition, slow link, sites | a relay on each connection, which follows a [`link_table`] that this process writes |
 //! | slow disk | a [`vireo_runtime::SyncThrottle`] that reads its rate from a file |
 //! | clock skew | a [`vireo_runtime::WallClock`] that adds an offset from a file |
 //! | false claims | [`crate::corrupt`] |
@@ -16,6 +16,8 @@ mod counter_file;
 mod cpu_throttle;
 mod disk_throttle;
 mod injector;
+mod link_control;
+mod link_table;
 mod links;
 mod node;
 mod relay;
@@ -27,4 +29,4 @@ pub(crate) use counter_file::CounterFile;
 pub use injector::{AppliedFault, FaultReport};
 pub(crate) use injector::{FaultInjector, list_new_network_features};
 pub use node::NodeFaults;
-pub(crate) use targets::check_gateway_indexes;
+pub(crate) use targets::fit_topology;

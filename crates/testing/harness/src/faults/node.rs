@@ -9,8 +9,9 @@ use anyhow::Result;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde::{Deserialize, Serialize};
 use vireo_runtime::{NodeConfig, Role, SystemClock, WallClock, install_sync_throttle, read_json, write_json};
+use vireo_transport::install_dial_interceptor;
 
-use super::{CounterFile, disk_throttle::DiskThrottle};
+use super::{CounterFile, disk_throttle::DiskThrottle, link_table::LinkTable, relay::DialRelay};
 use crate::{
     corrupt::{ForgerConfig, run_forging_node, run_leaking_node},
     network::Network,
@@ -20,8 +21,10 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeFaults {
-    /// Replaces the network's addresses file, so that the node dials relays.
+    /// Replaces the network's addresses file, so that a settlement node dials relays for consensus.
     pub(crate) addresses_file: Option<PathBuf>,
+    /// The directory of a [`LinkTable`], and the process's index in it.
+    pub(crate) link_table: Option<(PathBuf, usize)>,
     /// A [`CounterFile`] with the error of the node's wall clock in milliseconds.
     pub(crate) clock_offset_file: Option<PathBuf>,
     /// A [`CounterFile`] with the node's `disk_operations_per_second`.
@@ -67,6 +70,10 @@ impl NodeFaults {
         }
         if let Some(path) = faults.disk_rate_file {
             install_sync_throttle(Box::new(DiskThrottle::new(CounterFile::open(&path)?)));
+        }
+        if let Some((directory, process_index)) = faults.link_table {
+            let table = Arc::new(LinkTable::open(&directory)?);
+            install_dial_interceptor(Box::new(DialRelay { table, process_index }));
         }
         config.addresses_file = faults.addresses_file.unwrap_or(config.addresses_file);
         match (faults.forger, faults.clock_offset_file) {

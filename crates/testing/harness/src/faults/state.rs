@@ -1,4 +1,4 @@
-//! Brings the nodes into the state that the set of active faults implies, so that faults may overlap freely.
+//! Brings the processes into the state that the set of active faults implies, so that faults may overlap freely.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,70 +8,67 @@ use std::{
 
 use anyhow::Result;
 use rayon::prelude::*;
-use vireo_runtime::{Role, write_json};
-use vireo_workload::{Fault, FaultAction};
+use vireo_runtime::Role;
+use vireo_workload::{Fault, FaultAction, Scenario};
 
 use super::{
     CounterFile, NodeFaults,
     cpu_throttle::CpuThrottle,
-    links::Relays,
+    link_control::{LinkControl, has_link_effects},
     snapshot::{copy_directory, remove_directory},
-    targets::list_targets,
+    targets::list_possible_processes,
 };
 use crate::network::Network;
 
+/// By fault index, each fault with the names of its processes.
+pub(super) type ActiveFaults = BTreeMap<usize, (Fault, BTreeSet<String>)>;
+
+const STOPPING_ACTIONS: &[FaultAction] = &[FaultAction::Kill, FaultAction::Wipe, FaultAction::Rollback];
+
 /// Every method that takes the network blocks.
 pub(super) struct FaultState {
-    /// Each fault with the names of its nodes.
-    faults: Vec<(Fault, BTreeSet<String>)>,
-    active_faults: BTreeSet<usize>,
+    active_faults: ActiveFaults,
+    /// The processes that a rollback may hit.
+    snapshot_names: BTreeSet<String>,
     directory: PathBuf,
-    relays: Relays,
+    links: Option<LinkControl>,
     clock_offset_files: BTreeMap<String, CounterFile>,
     disk_rate_files: BTreeMap<String, CounterFile>,
     cpu_throttle: CpuThrottle,
 }
 
 impl FaultState {
-    /// Starts the relays, and adds to `node_faults` what the nodes must be started with.
+    /// Starts the relays, and adds to `node_faults` what the processes must be started with.
     pub fn new(
-        faults: &[Fault],
+        scenario: &Scenario,
         network: &Network,
         directory: &Path,
         node_faults: &mut BTreeMap<String, NodeFaults>,
     ) -> Result<Self> {
         let endpoints = network.get_endpoints();
+        let resolve_fault = |fault: &Fault| (fault.clone(), list_possible_processes(fault, endpoints));
+        let faults: ActiveFaults = scenario.faults.iter().map(resolve_fault).enumerate().collect();
+        let start_links = || LinkControl::start(scenario, network, directory, node_faults);
         let mut state = Self {
-            faults: faults
-                .iter()
-                .map(|fault| (fault.clone(), list_targets(fault, endpoints.profile)))
-                .collect(),
-            active_faults: BTreeSet::new(),
+            active_faults: ActiveFaults::new(),
+            snapshot_names: list_processes(&faults, &[FaultAction::Rollback]),
             directory: directory.to_owned(),
-            relays: Relays::default(),
+            links: has_link_effects(scenario).then(start_links).transpose()?,
             clock_offset_files: BTreeMap::new(),
             disk_rate_files: BTreeMap::new(),
             cpu_throttle: CpuThrottle::default(),
         };
-        let disk_rates = state.list_lowest_limits(0..faults.len(), |fault| fault.disk_operations_per_second);
-        let skewed_nodes = state.list_nodes(0..faults.len(), &[FaultAction::ClockSkew]);
-        let direct_addresses = network.load_addresses()?;
-        for node in &endpoints.nodes {
-            let name = &node.name;
-            if let Some(addresses) =
-                state.relays.route_node(node, &endpoints.nodes, &state.faults, &direct_addresses)?
-            {
-                let path = directory.join(format!("{name}-addresses.json"));
-                write_json(&path, &addresses)?;
-                node_faults.entry(name.clone()).or_default().addresses_file = Some(path);
-            }
+        let disk_rates = list_lowest_limits(&faults, |fault| fault.disk_operations_per_second);
+        let skewed_names = list_processes(&faults, &[FaultAction::ClockSkew]);
+        for process in endpoints.list_processes() {
+            let name = &process.name;
             if disk_rates.contains_key(name) {
                 let path = directory.join(format!("{name}-disk-rate"));
                 state.disk_rate_files.insert(name.clone(), CounterFile::create(&path)?);
                 node_faults.entry(name.clone()).or_default().disk_rate_file = Some(path);
             }
             // No other role reads a wall clock.
-            if node.role == Role::Settlement && skewed_nodes.contains(name) {
+            if process.node.role == Role::Settlement && skewed_names.contains(name) {
                 let path = directory.join(format!("{name}-clock-offset"));
                 state.clock_offset_files.insert(name.clone(), CounterFile::create(&path)?);
                 node_faults.entry(name.clone()).or_default().clock_offset_file = Some(path);
@@ -80,121 +77,92 @@ impl FaultState {
         Ok(state)
     }
 
-    pub fn get_targets(&self, fault_index: usize) -> &BTreeSet<String> {
-        &self.faults[fault_index].1
-    }
-
-    /// Saves what a crash at this moment would leave of the data of each node that is rolled back later.
+    /// Saves what a crash at this moment would leave of the data of each process that may be rolled back later.
+    /// The replicas of a gateway pause together, so that their snapshots are of one moment.
     pub fn save_snapshots(&self, network: &Network) -> Result<()> {
-        for name in self.list_nodes(0..self.faults.len(), &[FaultAction::Rollback]) {
-            network.pause_node(&name)?;
-            let result = network.wait_until_paused(&name).and_then(|()| {
-                copy_directory(
-                    &network.get_layout().get_data_directory(&name),
-                    &self.get_snapshot_directory(&name),
-                )
+        for node in &network.get_endpoints().nodes {
+            let mut processes = node.list_processes();
+            processes.retain(|process| self.snapshot_names.contains(&process.name));
+            if processes.is_empty() {
+                continue;
+            }
+            network.pause_node(&node.name)?;
+            let result = network.wait_until_paused(&node.name).and_then(|()| {
+                processes.iter().try_for_each(|process| {
+                    let data_directory = network.get_layout().get_data_directory(&process.name);
+                    copy_directory(&data_directory, &self.get_snapshot_directory(&process.name))
+                })
             });
-            network.resume_node(&name)?;
+            network.resume_node(&node.name)?;
             result?;
         }
         Ok(())
     }
 
-    /// Starts the faults with `fault_indexes` together.
-    pub fn start_faults(&mut self, network: &Arc<Network>, fault_indexes: &[usize]) -> Result<()> {
-        self.active_faults.extend(fault_indexes);
-        self.update_relays_and_counters()?;
+    /// Starts `faults` together.
+    pub fn start_faults(&mut self, network: &Arc<Network>, faults: ActiveFaults) -> Result<()> {
+        self.active_faults.extend(faults.clone());
+        self.update_links_and_counters()?;
         // The throttle must release a node before a fault pauses it.
         self.update_cpu_throttle(network)?;
-        let list_started = |actions| self.list_nodes(fault_indexes.iter().copied(), actions);
-        network.kill_nodes(&list_started(STOPPING_ACTIONS))?;
-        let stopped_nodes = self.list_active_nodes(STOPPING_ACTIONS);
-        list_started(&[FaultAction::Pause])
-            .difference(&stopped_nodes)
+        network.kill_nodes(&list_processes(&faults, STOPPING_ACTIONS))?;
+        list_processes(&faults, &[FaultAction::Pause])
+            .difference(&list_processes(&self.active_faults, STOPPING_ACTIONS))
             .try_for_each(|name| network.pause_node(name))?;
-        let rolled_back_nodes = list_started(&[FaultAction::Rollback]);
-        list_started(&[FaultAction::Wipe, FaultAction::Rollback]).par_iter().try_for_each(|name| {
+        let rolled_back_names = list_processes(&faults, &[FaultAction::Rollback]);
+        list_processes(&faults, &[FaultAction::Wipe, FaultAction::Rollback]).par_iter().try_for_each(|name| {
             let data_directory = network.get_layout().get_data_directory(name);
             remove_directory(&data_directory)?;
-            if rolled_back_nodes.contains(name) {
+            if rolled_back_names.contains(name) {
                 copy_directory(&self.get_snapshot_directory(name), &data_directory)?;
             }
             Ok(())
         })
     }
 
-    /// Ends the faults with `fault_indexes` together. A node stays down or paused while another fault says so.
+    /// Ends the faults with `fault_indexes` together. A process stays down or paused while another fault says so.
     pub fn end_faults(&mut self, network: &Arc<Network>, fault_indexes: &[usize]) -> Result<()> {
-        self.active_faults.retain(|fault_index| !fault_indexes.contains(fault_index));
-        self.update_relays_and_counters()?;
-        let list_ended = |actions| self.list_nodes(fault_indexes.iter().copied(), actions);
-        let (stopped_nodes, paused_nodes) =
-            (self.list_active_nodes(STOPPING_ACTIONS), self.list_active_nodes(&[FaultAction::Pause]));
-        for name in list_ended(STOPPING_ACTIONS).difference(&stopped_nodes) {
+        let faults =
+            fault_indexes.iter().filter_map(|index| self.active_faults.remove_entry(index)).collect();
+        self.update_links_and_counters()?;
+        let [stopped_names, paused_names] = [STOPPING_ACTIONS, &[FaultAction::Pause]]
+            .map(|actions| list_processes(&self.active_faults, actions));
+        for name in list_processes(&faults, STOPPING_ACTIONS).difference(&stopped_names) {
             network.restart_node(name)?;
-            if paused_nodes.contains(name) {
+            if paused_names.contains(name) {
                 network.pause_node(name)?;
             }
         }
-        let resumed_nodes = &(&list_ended(&[FaultAction::Pause]) - &stopped_nodes) - &paused_nodes;
-        resumed_nodes.iter().try_for_each(|name| network.resume_node(name))?;
+        let resumed_names =
+            &(&list_processes(&faults, &[FaultAction::Pause]) - &stopped_names) - &paused_names;
+        resumed_names.iter().try_for_each(|name| network.resume_node(name))?;
         self.update_cpu_throttle(network)
     }
 
+    /// Kills the processes of the faults that are still active, so that nothing waits for them to recover.
+    pub fn kill_faulty_processes(&self, network: &Network) -> Result<()> {
+        network.kill_nodes(&self.active_faults.values().flat_map(|(_, names)| names.clone()).collect())
+    }
+
     fn update_cpu_throttle(&mut self, network: &Arc<Network>) -> Result<()> {
-        let halted_nodes =
-            &self.list_active_nodes(STOPPING_ACTIONS) | &self.list_active_nodes(&[FaultAction::Pause]);
-        let mut cpu_percents =
-            self.list_lowest_limits(self.active_faults.iter().copied(), |fault| fault.cpu_percent);
-        cpu_percents.retain(|name, _| !halted_nodes.contains(name));
+        let halted_names =
+            list_processes(&self.active_faults, &[STOPPING_ACTIONS, &[FaultAction::Pause]].concat());
+        let mut cpu_percents = list_lowest_limits(&self.active_faults, |fault| fault.cpu_percent);
+        cpu_percents.retain(|name, _| !halted_names.contains(name));
         self.cpu_throttle.set_limits(network, cpu_percents)
     }
 
-    fn update_relays_and_counters(&self) -> Result<()> {
-        self.relays.update_links(&self.active_faults);
+    fn update_links_and_counters(&self) -> Result<()> {
+        self.links.iter().try_for_each(|links| links.update_links(&self.active_faults))?;
         for (name, file) in &self.clock_offset_files {
-            let faults = self.active_faults.iter().map(|&fault_index| &self.faults[fault_index]);
-            let offsets =
-                faults.filter(|(_, nodes)| nodes.contains(name)).filter_map(|(fault, _)| fault.offset_ms);
-            file.write_value(offsets.sum())?;
+            let faults = self.active_faults.values().filter(|(_, names)| names.contains(name));
+            file.write_value(faults.filter_map(|(fault, _)| fault.offset_ms).sum())?;
         }
-        let disk_rates = self
-            .list_lowest_limits(self.active_faults.iter().copied(), |fault| fault.disk_operations_per_second);
+        let disk_rates = list_lowest_limits(&self.active_faults, |fault| fault.disk_operations_per_second);
         for (name, file) in &self.disk_rate_files {
             file.write_value(disk_rates.get(name).map_or(0, |rate| rate.cast_signed()))?;
         }
         Ok(())
-    }
-
-    /// Returns, by node name, the lowest value of `get_limit` among the faults with `fault_indexes`.
-    fn list_lowest_limits(
-        &self,
-        fault_indexes: impl Iterator<Item = usize>,
-        get_limit: fn(&Fault) -> Option<u64>,
-    ) -> BTreeMap<String, u64> {
-        let mut limits = BTreeMap::new();
-        for (fault, nodes) in fault_indexes.map(|fault_index| &self.faults[fault_index]) {
-            let Some(limit) = get_limit(fault) else { continue };
-            for name in nodes {
-                limits.entry(name.clone()).and_modify(|lowest| *lowest = limit.min(*lowest)).or_insert(limit);
-            }
-        }
-        limits
-    }
-
-    fn list_nodes(
-        &self,
-        fault_indexes: impl Iterator<Item = usize>,
-        actions: &[FaultAction],
-    ) -> BTreeSet<String> {
-        (fault_indexes.map(|fault_index| &self.faults[fault_index]))
-            .filter(|(fault, _)| actions.contains(&fault.action))
-            .flat_map(|(_, nodes)| nodes.iter().cloned())
-            .collect()
-    }
-
-    fn list_active_nodes(&self, actions: &[FaultAction]) -> BTreeSet<String> {
-        self.list_nodes(self.active_faults.iter().copied(), actions)
     }
 
     fn get_snapshot_directory(&self, name: &str) -> PathBuf {
@@ -202,4 +170,20 @@ impl FaultState {
     }
 }
 
-const STOPPING_ACTIONS: &[FaultAction] = &[FaultAction::Kill, FaultAction::Wipe, FaultAction::Rollback];
+/// Returns, by process name, the lowest value of `get_limit` among `faults`.
+fn list_lowest_limits(faults: &ActiveFaults, get_limit: fn(&Fault) -> Option<u64>) -> BTreeMap<String, u64> {
+    let mut limits = BTreeMap::new();
+    for (fault, names) in faults.values() {
+        let Some(limit) = get_limit(fault) else { continue };
+        for name in names {
+            limits.entry(name.clone()).and_modify(|lowest| *lowest = limit.min(*lowest)).or_insert(limit);
+        }
+    }
+    limits
+}
+
+/// Returns the names of the processes of those `faults` that have one of `actions`.
+fn list_processes(faults: &ActiveFaults, actions: &[FaultAction]) -> BTreeSet<String> {
+    let faults = faults.values().filter(|(fault, _)| actions.contains(&fault.action));
+    faults.flat_map(|(_, names)| names.iter().cloned()).collect()
+}

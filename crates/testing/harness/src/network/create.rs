@@ -36,7 +36,7 @@ const NETWORK_FILES: [&str; 11] = [
 ];
 
 /// Creates a stopped network in `directory`, which may hold other files but no network. `executable` is the
-/// `vireo` program, which each instruction node runs to generate its key share.
+/// `vireo` program, which each instruction node runs to generate its key share. The first start adds the replicas.
 pub async fn create_network(directory: &Path, spec: &NetworkSpec, executable: &Path) -> Result<()> {
     PortRange::check_capacity(&spec.list_nodes())?;
     create_network_at(directory, spec, None, executable).await
@@ -61,7 +61,12 @@ async fn create_network_at(
     raise_open_file_limit()?;
     let _lock = lock_directory(directory)?;
     let layout = begin_creation(directory)?;
-    let (plan, ports) = (spec.create_plan(), PortBlock::reserve_any()?);
+    let mut plan = spec.create_plan();
+    let ports = match placement {
+        Some(_) => PortBlock::reserve_any()?,
+        None => PortBlock::reserve_for_nodes(&spec.list_nodes())?,
+    };
+    plan.sites = placement.map_or(plan.sites, Placement::list_sites);
     write_toml(layout.get_plan_file(), &plan)?;
     MarketPlan::generate(spec.settlement_date, spec.quote_timeout_ms, spec.currencies.clone())
         .create_files(&layout)?;
@@ -82,7 +87,7 @@ async fn create_network_at(
             config.log_file = Some(Layout::LOG_FILE.into());
             config.discard_proofs_above_bytes =
                 spec.discard_proofs_above_bytes.filter(|_| role == Role::Settlement);
-            ports.set_service_addresses(index, config);
+            ports.enable_services(index, config);
         };
         create_node::<AllRoles>(&layout, &options, adjust_config).map(drop)
     })?;
@@ -92,16 +97,15 @@ async fn create_network_at(
 
     let descriptors = NodeDescriptors::load(&layout)?;
     descriptors.write_genesis()?;
-    write_market(&descriptors, spec.instruments.clone(), spec.reference_data.clone())?;
+    write_market(&descriptors, spec.instruments.clone(), Default::default(), spec.reference_data.clone())?;
 
     let mut endpoints = Endpoints::describe_directory(&layout, &descriptors)?;
     let member_indexes: HashMap<_, _> = spec.members.iter().map(|(id, _)| id).zip(0..).collect();
     endpoints.members.sort_by_key(|member| member_indexes[&member.id]);
-    let tokens = endpoints.members.iter().map(|member| tokens[&member.id].clone());
-    let range = placement.map_or(*ports, Placement::get_ports);
-    endpoints.gateways = range.list_gateways(&endpoints.nodes, &endpoints.members, tokens)?;
+    endpoints.list_gateways(&layout, &tokens)?;
     endpoints.profile = spec.profile;
     endpoints.has_movable_ports = placement.is_none();
+    endpoints.replica_count = spec.topology.replica_count;
     placement.map_or(Ok(()), |placement| placement.write_host_directories(&layout, &endpoints))?;
     endpoints.write(&layout)?;
     remove_incomplete_marker(&layout)

@@ -1,11 +1,11 @@
 //! Places the nodes of a test network on several machines.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use serde::Deserialize;
-use vireo_ceremony::{AllRoles, NodeAddresses, move_node};
+use vireo_ceremony::{AllRoles, NodeAddresses, ReplicaPlacement, add_replicas, check_name, move_node};
 use vireo_deployment::{NodeId, PortRange};
 use vireo_runtime::{FileError, NodeConfig, Role, create_private_directory, read_toml};
 
@@ -17,9 +17,12 @@ struct HostsFile {
     /// The network uses the same range of ports on every host.
     first_port: u16,
     groups: Vec<HostGroup>,
+    /// The hosts at each site.
+    #[serde(default)]
+    sites: BTreeMap<String, Vec<String>>,
 }
 
-/// Its nodes are spread round robin over its hosts.
+/// Its processes are spread round robin over its hosts, so a gateway's replicas get consecutive ones.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct HostGroup {
@@ -31,7 +34,8 @@ struct HostGroup {
 
 struct PlacedNode {
     id: NodeId,
-    host: String,
+    /// The name and the host of each process.
+    processes: Vec<(String, String)>,
     worker_thread_count: usize,
 }
 
@@ -39,6 +43,24 @@ struct PlacedNode {
 pub struct Placement {
     ports: PortRange,
     nodes: Vec<PlacedNode>,
+    hosts_by_site: BTreeMap<String, Vec<String>>,
+}
+
+impl HostsFile {
+    fn check_sites(&self) -> Result<()> {
+        let hosts: Vec<_> = self.groups.iter().flat_map(|group| &group.hosts).collect();
+        for (site, site_hosts) in &self.sites {
+            check_name(site).map_err(|reason| anyhow!("sites: {reason}"))?;
+            for host in site_hosts {
+                ensure!(hosts.contains(&host), "sites.{site} lists {host:?}, which is in no group");
+            }
+        }
+        for host in hosts.into_iter().filter(|_| !self.sites.is_empty()) {
+            let site_count = self.sites.values().filter(|site_hosts| site_hosts.contains(host)).count();
+            ensure!(site_count == 1, "host {host} is in {site_count} sites, expected 1");
+        }
+        Ok(())
+    }
 }
 
 impl Placement {
@@ -62,7 +84,8 @@ impl Placement {
                 );
             }
         }
-        let mut node_counts = vec![0; file.groups.len()];
+        file.check_sites()?;
+        let mut process_counts = vec![0; file.groups.len()];
         let place_node = |id: NodeId| {
             let name = format!("{id}-");
             let is_match =
@@ -70,23 +93,38 @@ impl Placement {
             let index =
                 file.groups.iter().position(is_match).ok_or_else(|| anyhow!("no group has node {id}"))?;
             let HostGroup { ref hosts, worker_thread_count, .. } = file.groups[index];
-            let host = hosts[node_counts[index] % hosts.len()].clone();
-            node_counts[index] += 1;
-            Ok(PlacedNode { id, host, worker_thread_count })
+            let free_hosts = hosts.iter().cycle().skip(process_counts[index]).cloned();
+            let processes: Vec<_> = spec.topology.list_processes(id).into_iter().zip(free_hosts).collect();
+            process_counts[index] += processes.len();
+            Ok(PlacedNode { id, processes, worker_thread_count })
         };
         let nodes: Vec<_> = spec.list_nodes().into_iter().map(place_node).collect::<Result<_>>()?;
-        Ok(Self { ports: PortRange::new(file.first_port, nodes.len())?, nodes })
+        Ok(Self {
+            ports: PortRange::new(file.first_port, nodes.len())?,
+            nodes,
+            hosts_by_site: file.sites.clone(),
+        })
     }
 
-    pub(super) fn get_ports(&self) -> PortRange {
-        self.ports
-    }
-
-    /// Returns each host's nodes.
-    fn list_hosts(&self) -> BTreeMap<&str, Vec<NodeId>> {
+    /// Returns each host's processes, and their nodes.
+    fn list_hosts(&self) -> BTreeMap<&str, Vec<(&str, NodeId)>> {
         let mut hosts = BTreeMap::<_, Vec<_>>::new();
-        self.nodes.iter().for_each(|node| hosts.entry(node.host.as_str()).or_default().push(node.id));
+        for node in &self.nodes {
+            for (name, host) in &node.processes {
+                hosts.entry(host.as_str()).or_default().push((name.as_str(), node.id));
+            }
+        }
         hosts
+    }
+
+    /// Returns each site's processes.
+    pub(super) fn list_sites(&self) -> BTreeMap<String, Vec<String>> {
+        let processes = self.list_hosts();
+        let list_names = |hosts: &[String]| {
+            let site_processes = hosts.iter().filter_map(|host| processes.get(host.as_str())).flatten();
+            site_processes.map(|(name, _)| name.to_string()).collect()
+        };
+        self.hosts_by_site.iter().map(|(site, hosts)| (site.clone(), list_names(hosts))).collect()
     }
 
     pub fn count_hosts(&self) -> usize {
@@ -94,21 +132,48 @@ impl Placement {
     }
 
     pub(super) fn move_nodes(&self, layout: &Layout) -> Result<()> {
-        self.nodes.par_iter().enumerate().try_for_each(|(index, node)| {
-            let format_address = |address: std::net::SocketAddr| format!("{}:{}", node.host, address.port());
-            let addresses = NodeAddresses {
-                address: format_address(self.ports.get_rpc_address(index)),
-                consensus_address: self
-                    .ports
-                    .get_consensus_address(index, node.id.get_role())
-                    .map(format_address),
-            };
-            let adjust_config = |config: &mut NodeConfig| {
-                config.worker_thread_count = node.worker_thread_count;
-                self.ports.set_service_addresses(index, config);
-            };
-            Ok(move_node::<AllRoles>(layout, &node.id.to_string(), &addresses, adjust_config).map(drop)?)
-        })
+        self.nodes.par_iter().enumerate().try_for_each(|(index, node)| self.move_node(layout, index, node))
+    }
+
+    fn move_node(&self, layout: &Layout, index: usize, node: &PlacedNode) -> Result<()> {
+        let (name, hosts) = (node.id.to_string(), node.processes.iter().map(|(_, host)| host));
+        let list_addresses = |get_port: &dyn Fn(u8) -> SocketAddr| -> Vec<_> {
+            hosts
+                .clone()
+                .zip(0..)
+                .map(|(host, replica)| format!("{host}:{}", get_port(replica).port()))
+                .collect()
+        };
+        let consensus_address = self.ports.get_consensus_address(index, node.id.get_role());
+        let addresses = NodeAddresses {
+            address: list_addresses(&|replica| self.ports.get_replica_ports(index, replica).rpc).join(","),
+            consensus_address: consensus_address.map(|address| list_addresses(&|_| address).join(",")),
+        };
+        let replica_addresses =
+            list_addresses(&|replica| self.ports.get_replica_ports(index, replica).replica);
+        if node.processes.len() > 1 {
+            add_replicas(layout, &name, ReplicaPlacement::Movable, |_, config| {
+                self.ports.set_listeners(index, config)
+            })?;
+        }
+        // REST and FIX have no TLS here, so they stay on loopback.
+        let adjust_config = |config: &mut NodeConfig| {
+            let interface = config.listen_address.ip();
+            config.worker_thread_count = node.worker_thread_count;
+            self.ports.set_listeners(index, config);
+            let optional_listeners = [
+                &mut config.consensus_listen_address,
+                &mut config.replica_listen_address,
+                &mut config.metrics_listen_address,
+                &mut config.console_listen_address,
+            ];
+            let listeners = optional_listeners.into_iter().flatten().chain([&mut config.listen_address]);
+            listeners.for_each(|listener| listener.set_ip(interface));
+            if config.replica_index.is_some() {
+                config.replica_addresses.clone_from(&replica_addresses);
+            }
+        };
+        Ok(move_node::<AllRoles>(layout, &name, &addresses, adjust_config).map(drop)?)
     }
 
     /// Moves each node's files into its host's directory, beside copies of the shared files that it may read.
@@ -121,10 +186,10 @@ impl Placement {
             let write_directory = || {
                 create_private_directory(&directory.join(Layout::NODES_DIRECTORY))?;
                 let host_layout = Layout::new(&directory)?;
-                for name in nodes.iter().map(NodeId::to_string) {
-                    fs::rename(layout.get_node_directory(&name), host_layout.get_node_directory(&name))?;
+                for (name, _) in &nodes {
+                    fs::rename(layout.get_node_directory(name), host_layout.get_node_directory(name))?;
                 }
-                let has_market = nodes.iter().any(|id| id.get_role() != Role::Settlement);
+                let has_market = nodes.iter().any(|(_, id)| id.get_role() != Role::Settlement);
                 let market_file = has_market.then_some(Layout::MARKET_FILE);
                 for name in [Layout::PLAN_FILE, Layout::GENESIS_FILE, Layout::ADDRESSES_FILE]
                     .into_iter()
@@ -152,7 +217,7 @@ mod tests {
             worker_thread_count: 2,
         });
         Placement::new(
-            &HostsFile { first_port: 9000, groups: groups.collect() },
+            &HostsFile { first_port: 9000, groups: groups.collect(), sites: BTreeMap::new() },
             &create_sandbox_spec(Profile::Small),
         )
     }
@@ -164,9 +229,12 @@ mod tests {
             assign_nodes(&[(&["a"], &["settlement-1"]), (&["b", "c"], &["settlement"]), (&["d"], &others)])
                 .unwrap();
         let hosts = placement.list_hosts();
-        assert_eq!(hosts["a"], [NodeId::Settlement(1)]);
-        assert_eq!(hosts["b"][..2], [NodeId::Settlement(0), NodeId::Settlement(3)]);
-        assert_eq!(hosts.values().map(Vec::len).collect::<Vec<_>>(), [1, 8, 7, 34]);
+        assert_eq!(hosts["a"], [("settlement-1", NodeId::Settlement(1))]);
+        assert_eq!(
+            hosts["b"][..2],
+            [("settlement-0", NodeId::Settlement(0)), ("settlement-3", NodeId::Settlement(3))]
+        );
+        assert_eq!(hosts.values().map(Vec::len).collect::<Vec<_>>(), [1, 8, 7, 40]);
     }
 
     #[test]

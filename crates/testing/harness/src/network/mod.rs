@@ -12,6 +12,8 @@ pub use create::{create_distributed_network, create_network};
 pub use hosts::Placement;
 pub use spec::NetworkSpec;
 pub use vireo_deployment::{
-    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, Membership, Network, NodeEndpoint, NodeUsage, Profile,
+    Endpoints, GatewayEndpoint, Layout, MemberEndpoint, Membership, Network, NodeEndpoint, NodeUsage,
+    ProcessEndpoint, Profile, ReplicaCount, ReplicaEndpoint, Topology, format_replica_name, request_statuses,
+    split_process_name,
 };
 pub(crate) use vireo_deployment::{NodeId, read_cpu_time, read_peak_memory_bytes};

@@ -5,13 +5,14 @@ use vireo_ceremony::{LoadMarket, Plan};
 use vireo_deployment::Network;
 use vireo_market::{Asset, Currency, Date, Instrument, Market, MemberId, MemberRole, ReferenceData};
 use vireo_protocol::{Configuration, Parameters};
-use vireo_workload::Workload;
+use vireo_workload::{Scenario, Workload};
 
-use super::{NodeId, Profile};
+use super::{NodeId, Profile, Topology};
 
 #[derive(Clone, Debug)]
 pub struct NetworkSpec {
     pub profile: Profile,
+    pub topology: Topology,
     pub parameters: Parameters,
     /// Spread round robin over the gateways of their role.
     pub members: Vec<(MemberId, MemberRole)>,
@@ -41,23 +42,30 @@ impl NetworkSpec {
                 currencies.push(currency);
             }
         }
-        Self {
+        let mut spec = Self {
             profile,
-            parameters: Parameters {
-                challenge_window_ms: scenario.challenge_window_ms,
-                response_window_ms: scenario.response_window_ms,
-                ..Parameters::default()
-            },
+            topology: Topology::default(),
+            parameters: Parameters::default(),
             members: workload.members.iter().map(|member| (member.id.clone(), member.role)).collect(),
             instruments: workload.instruments.clone(),
             reference_data: workload.derive_reference_data(),
             currencies,
             settlement_date: scenario.settlement_date,
-            quote_timeout_ms: scenario.quote_timeout_ms,
-            venue_bond_claims: scenario.venue_bond_claims,
+            quote_timeout_ms: 0,
+            venue_bond_claims: None,
             automatic_dealers: Vec::new(),
             discard_proofs_above_bytes: None,
-        }
+        };
+        spec.apply_scenario(scenario);
+        spec
+    }
+
+    /// Takes the windows, the quote timeout and the bond size of `scenario`.
+    pub(crate) fn apply_scenario(&mut self, scenario: &Scenario) {
+        self.parameters.challenge_window_ms = scenario.challenge_window_ms;
+        self.parameters.response_window_ms = scenario.response_window_ms;
+        self.quote_timeout_ms = scenario.quote_timeout_ms;
+        self.venue_bond_claims = scenario.venue_bond_claims;
     }
 
     pub(super) fn list_nodes(&self) -> Vec<NodeId> {
@@ -111,6 +119,7 @@ impl NetworkSpec {
     pub(super) fn create_plan(&self) -> Plan {
         let mut plan = self.profile.create_plan(self.parameters.clone());
         plan.is_test_network = true;
+        plan.sites = self.topology.assign_sites(&self.list_nodes());
         let other_nodes = self.list_nodes().split_off(self.profile.list_nodes().len());
         plan.other_nodes = other_nodes.iter().map(NodeId::to_string).collect();
         if let Some(claim_count) = self.venue_bond_claims {

@@ -48,7 +48,9 @@ impl Session<'_> {
             .collect();
         for (balances, member_index) in all_balances.iter().zip(0..) {
             for balance in &balances.assets {
-                totals.insert((member_index, &balance.asset), balance.available + balance.reserved);
+                // The escrow of a set that is still tendered belongs to its tenderer.
+                let total = balance.available + balance.reserved + balance.outgoing;
+                totals.insert((member_index, &balance.asset), total);
             }
         }
         let path = self.plan.get_output_path(BALANCES_FILE_NAME);

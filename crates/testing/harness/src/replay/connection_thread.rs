@@ -1,9 +1,10 @@
-//! A thread that carries some of a replay's connections, and serves them in batches.
+//! A thread that carries some of a replay's connections, and serves them in batches when CPU time is short.
 //!
-//! Waking a thread for each message costs more than handling the message. This thread is never woken: it sleeps for
-//! a fixed interval, and then handles everything that has become ready. `journal/replay.md` has the measurements.
+//! Waking a thread for each message costs more than handling the message. Under CPU pressure this thread therefore
+//! sleeps once it has no work, and then handles everything that has become ready. `journal/replay.md` has the measurements.
 
 use std::{
+    cell::Cell,
     io,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -11,18 +12,20 @@ use std::{
 
 use tokio::{
     runtime::{Builder, Handle},
-    sync::oneshot::{self, error::TryRecvError},
-    task::yield_now,
+    sync::oneshot,
 };
+use vireo_runtime::measure_cpu_pressure;
 
-/// The time between the steps of each of a replay's threads. The delay counts towards the measured latencies.
-const STEP_INTERVAL: Duration = Duration::from_millis(3);
-/// Enough that one yield runs every ready task.
-const MAX_TASK_POLLS_PER_YIELD: u32 = 4096;
+/// The time between a thread's steps at full CPU pressure. The delay counts towards the measured latencies.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(8);
 
-/// Blocks until the step that started at `step_start` has lasted for [`STEP_INTERVAL`].
-pub(super) fn finish_step(step_start: Instant) {
-    thread::sleep(STEP_INTERVAL.saturating_sub(step_start.elapsed()));
+thread_local! {
+    static STEP_START: Cell<Instant> = Cell::new(Instant::now());
+}
+
+fn finish_step() {
+    let interval = measure_cpu_pressure().scale_duration(MAX_STEP_INTERVAL);
+    thread::sleep(interval.saturating_sub(STEP_START.get().elapsed()));
 }
 
 /// Dropping it ends the thread and its tasks.
@@ -34,20 +37,15 @@ pub(super) struct ConnectionThread {
 
 impl ConnectionThread {
     pub fn spawn() -> io::Result<Self> {
-        let runtime =
-            Builder::new_current_thread().enable_all().event_interval(MAX_TASK_POLLS_PER_YIELD).build()?;
-        let (handle, (stop_sender, mut stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
-        let run_steps = async move {
-            while stop_receiver.try_recv() == Err(TryRecvError::Empty) {
-                let step_start = Instant::now();
-                // The first yield sends the new calls and polls the sockets. The second handles what has arrived.
-                yield_now().await;
-                yield_now().await;
-                finish_step(step_start);
-            }
-        };
-        let thread =
-            thread::Builder::new().name("connections".into()).spawn(move || runtime.block_on(run_steps))?;
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(finish_step)
+            .on_thread_unpark(|| STEP_START.set(Instant::now()))
+            .build()?;
+        let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new()
+            .name("connections".into())
+            .spawn(move || _ = runtime.block_on(stop_receiver))?;
         Ok(Self { runtime: handle, running: Some((stop_sender, thread)) })
     }
 }

@@ -88,7 +88,7 @@ impl Dealers {
         let prices: Option<Vec<u64>> = quote.map(|quote| quote.iter_prices().collect());
         let mut answer = PendingAnswer {
             history: &self.history,
-            record: Some(HistoryRecord::Quote {
+            record: self.history.is_recording().then(|| HistoryRecord::Quote {
                 requested_us,
                 sent_us: requested_us,
                 member: member.clone(),
@@ -118,7 +118,7 @@ impl Dealers {
 /// Records a request even if the replay ends before the dealer's call returns.
 struct PendingAnswer<'a> {
     history: &'a HistoryWriter,
-    /// A [`HistoryRecord::Quote`], until it is written.
+    /// A [`HistoryRecord::Quote`] that is yet to be written.
     record: Option<HistoryRecord>,
 }
 

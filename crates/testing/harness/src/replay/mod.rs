@@ -4,9 +4,11 @@
 //! time whatever became of earlier ones, and every latency counts from that time.
 
 mod accounts;
+mod acknowledgements;
 mod connection_thread;
 mod dealers;
 mod funding;
+mod netting;
 mod observer;
 mod outcome;
 mod plan;
@@ -16,6 +18,7 @@ mod statistics;
 mod summary;
 mod trades_file;
 mod trading;
+mod venue_lists;
 
 use std::{
     path::{Path, PathBuf},
@@ -23,9 +26,12 @@ use std::{
     time::Instant,
 };
 
+pub(crate) use acknowledgements::AcknowledgementGaps;
 use anyhow::Context;
+pub use netting::NettingSummary;
 pub(crate) use observer::Observer;
 pub(crate) use outcome::Outcome;
+pub(crate) use plan::read_topology;
 pub use plan::{InvalidReplay, NetworkChoice, OverloadPolicy, ReplayOptions, ReplayPlan};
 pub(crate) use session::{ReplayClock, Session};
 pub use statistics::Percentiles;
@@ -35,6 +41,7 @@ pub(crate) use summary::{REPLAY_ROLE, format_share, round_to_digits};
 pub(crate) use trading::create_new_order;
 
 use self::{
+    statistics::Statistics,
     summary::{RunFigures, Usage},
     trading::Trader,
 };
@@ -44,6 +51,7 @@ use crate::{
 };
 
 pub const TRADES_FILE_NAME: &str = "trades.csv";
+pub const OBLIGATIONS_FILE_NAME: &str = "obligations.csv";
 pub const BALANCES_FILE_NAME: &str = "balances.csv";
 pub const SUMMARY_FILE_NAME: &str = "summary.json";
 
@@ -82,11 +90,12 @@ impl ReplayPlan {
             NetworkChoice::Running(ref directory) => {
                 let mut network = Network::attach(directory)?;
                 let injector = prepare_faults(&mut network)?;
-                self.run_on(&Arc::new(network), &injector, observer, start_time).await
+                self.run_on(&Arc::new(network), executable, &injector, observer, start_time).await
             }
             NetworkChoice::New { profile, proof_scheme } => {
                 observer.report_progress(Progress::StartingNetwork);
                 let mut spec = NetworkSpec::from_workload(profile, &self.workload);
+                spec.topology = self.options.topology;
                 spec.parameters.proof_scheme = proof_scheme;
                 spec.parameters.max_evidence_weight =
                     vireo_protocol::get_default_evidence_weight(proof_scheme);
@@ -96,7 +105,7 @@ impl ReplayPlan {
                     Network::start_with(output_directory, executable, prepare_faults).await?;
                 let network = Arc::new(network);
                 let result = match (
-                    self.run_on(&network, &injector, observer, start_time).await,
+                    self.run_on(&network, executable, &injector, observer, start_time).await,
                     network.check_processes(),
                 ) {
                     (Err(error), Err(exit)) => Err(error.context(exit)),
@@ -115,6 +124,7 @@ impl ReplayPlan {
     async fn run_on(
         &self,
         network: &Arc<Network>,
+        executable: &Path,
         injector: &FaultInjector<'_>,
         observer: &dyn Observer,
         start_time: Instant,
@@ -122,6 +132,8 @@ impl ReplayPlan {
         let startup_duration = start_time.elapsed();
         let (session, event_streams) = Session::connect(self, network, observer).await?;
         let funded_height = session.deposit_holdings().await?;
+        session.grant_credit().await?;
+        session.assign_venue_lists().await?;
         // A gateway answers once it has every deposit, so this read also waits until the wallets can trade.
         session.read_balances(funded_height).await?;
         let funding_duration = start_time.elapsed() - startup_duration;
@@ -130,7 +142,18 @@ impl ReplayPlan {
         let start_usage = Usage::measure(network);
 
         let clock = session.start_clock()?;
-        let trading = Trader::new(&session, clock)?.run(event_streams);
+        let trader = Trader::new(&session, clock)?;
+        let trading = async {
+            let ((mut statistics, traded_height), roll_times) =
+                tokio::try_join!(trader.run(event_streams), session.roll_dates(executable, clock))?;
+            let booked_orders = std::mem::take(&mut statistics.booked_orders);
+            if booked_orders.is_empty() {
+                return Ok((statistics, traded_height));
+            }
+            let (netting, settled_height) =
+                session.write_obligations(booked_orders, &roll_times, clock).await?;
+            Ok((Statistics { netting: Some(netting), ..statistics }, traded_height.max(settled_height)))
+        };
         let ((statistics, traded_height), injected) =
             injector.run_with(network, &session.history, clock, trading).await?;
 
@@ -142,7 +165,7 @@ impl ReplayPlan {
         session.history.finish().context("cannot write the history")?;
         observer.inspect_network(network).await;
         let figures = RunFigures {
-            process_count: network.get_endpoints().nodes.len(),
+            process_count: network.get_endpoints().list_processes().len(),
             startup_duration,
             funding_duration,
             bond_totals,

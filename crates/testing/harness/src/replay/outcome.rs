@@ -61,10 +61,11 @@ impl Outcome {
     pub fn get_status(&self) -> &'static str {
         match self.result {
             Ok(_) if self.get_settled_trade().is_some() => "settled",
+            Ok(_) if self.get_booked_trade().is_some() => "booked",
             Err(Failure::NoTrade | Failure::QuoteTimeout | Failure::Expired | Failure::Cancelled) => {
                 "no_trade"
             }
-            Err(Failure::Unfunded) => "unfunded",
+            Err(Failure::Unfunded | Failure::CreditLimit) => "unfunded",
             Ok(_) | Err(Failure::Refused | Failure::Duplicate) => "rejected",
         }
     }
@@ -73,10 +74,16 @@ impl Outcome {
         self.result.as_deref().ok().filter(|trade| matches!(trade.stage, TradeStage::Settled(_)))
     }
 
+    pub fn get_booked_trade(&self) -> Option<&TradeStatus> {
+        self.result.as_deref().ok().filter(|trade| trade.is_netted())
+    }
+
     /// Returns the block of the final receipt.
     pub fn get_final_position(&self) -> Option<LedgerPosition> {
         match self.result.as_ref().ok()?.stage {
-            TradeStage::Settled(position) | TradeStage::Rejected(position) => Some(position),
+            TradeStage::Settled(position) | TradeStage::Rejected(position) | TradeStage::Booked(position) => {
+                Some(position)
+            }
             TradeStage::Pending | TradeStage::Challenged { .. } | TradeStage::Defended => None,
         }
     }

@@ -10,11 +10,11 @@ use vireo_crypto::ProofScheme;
 use vireo_market::{MAX_MEMBERS_PER_GATEWAY, MemberRole};
 use vireo_workload::{InputError, TableOptions, Workload};
 
-use super::{BALANCES_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
+use super::{BALANCES_FILE_NAME, OBLIGATIONS_FILE_NAME, SUMMARY_FILE_NAME, TRADES_FILE_NAME};
 use crate::{
-    faults::{check_gateway_indexes, list_new_network_features},
+    faults::{fit_topology, list_new_network_features},
     history::HISTORY_FILE_NAME,
-    network::{Layout, Network, NetworkSpec, Profile},
+    network::{Layout, Network, NetworkSpec, Profile, ReplicaCount, Topology},
 };
 
 const SPEED_RANGE: RangeInclusive<f64> = 0.001..=1_000_000.0;
@@ -23,6 +23,8 @@ const SPEED_RANGE: RangeInclusive<f64> = 0.001..=1_000_000.0;
 pub struct ReplayOptions {
     pub output_directory: PathBuf,
     pub network: NetworkChoice,
+    /// A running network must have any replica count that this states.
+    pub topology: Topology,
     /// Divides the times of orders, faults and floods, but no window, timeout or quote delay.
     pub speed: f64,
     pub overload_policy: OverloadPolicy,
@@ -87,7 +89,7 @@ impl ReplayPlan {
     pub fn load(
         workload_directory: &Path,
         table_options: &TableOptions,
-        options: ReplayOptions,
+        mut options: ReplayOptions,
     ) -> Result<Self, InvalidReplay> {
         let (workload, profile) = match &options.network {
             NetworkChoice::New { profile, .. } => (
@@ -102,6 +104,8 @@ impl ReplayPlan {
                 NetworkSpec::from_workload(profile, &workload)
                     .check_network(&network)
                     .map_err(InvalidReplay::Network)?;
+                options.topology =
+                    read_topology(&network, options.topology).map_err(InvalidReplay::Network)?;
                 if let Some(feature) = list_new_network_features(&workload.scenario).next() {
                     return Err(InvalidReplay::ScenarioNeedsNewNetwork(feature));
                 }
@@ -115,12 +119,13 @@ impl ReplayPlan {
     pub(crate) fn new(
         mut workload: Workload,
         profile: Profile,
-        options: ReplayOptions,
+        mut options: ReplayOptions,
     ) -> Result<Self, InvalidReplay> {
         if !SPEED_RANGE.contains(&options.speed) {
             return Err(InvalidReplay::Speed(options.speed));
         }
-        check_gateway_indexes(&workload.scenario.faults, profile).map_err(InvalidReplay::Scenario)?;
+        options.topology =
+            fit_topology(&workload.scenario, profile, options.topology).map_err(InvalidReplay::Scenario)?;
         for role in [MemberRole::Dealer, MemberRole::Client] {
             let member_count = workload.members.iter().filter(|member| member.role == role).count();
             let hosted_count = member_count.div_ceil(profile.get_gateway_count(role));
@@ -143,6 +148,18 @@ impl ReplayPlan {
     }
 }
 
+/// Returns the replica count of a running `network`, unless `expected` states another.
+pub(crate) fn read_topology(network: &Network, expected: Topology) -> anyhow::Result<Topology> {
+    let has_replicas = network.get_endpoints().nodes.iter().any(|node| !node.replicas.is_empty());
+    let count = if has_replicas { ReplicaCount::Three } else { ReplicaCount::One };
+    let [actual, expected] = [count, expected.replica_count.unwrap_or(count)].map(u8::from);
+    anyhow::ensure!(
+        actual == expected,
+        "the network's replica count is {actual}, but --replica-count is {expected}"
+    );
+    Ok(Topology { replica_count: Some(count), site_count: None })
+}
+
 /// Refuses to overwrite the results or the ledger of an earlier run.
 fn check_output_unused(options: &ReplayOptions) -> Result<(), InvalidReplay> {
     let directory = &options.output_directory;
@@ -152,7 +169,8 @@ fn check_output_unused(options: &ReplayOptions) -> Result<(), InvalidReplay> {
     if matches!(options.network, NetworkChoice::New { .. }) && Layout::has_network(directory) {
         return Err(InvalidReplay::OutputHasNetwork(directory.clone()));
     }
-    let names = [HISTORY_FILE_NAME, TRADES_FILE_NAME, BALANCES_FILE_NAME, SUMMARY_FILE_NAME];
+    let names =
+        [HISTORY_FILE_NAME, TRADES_FILE_NAME, OBLIGATIONS_FILE_NAME, BALANCES_FILE_NAME, SUMMARY_FILE_NAME];
     match names.into_iter().map(|name| directory.join(name)).find(|path| path.exists()) {
         Some(path) => Err(InvalidReplay::OutputExists(path)),
         None => Ok(()),

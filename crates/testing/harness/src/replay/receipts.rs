@@ -115,6 +115,9 @@ pub(super) fn check_final_receipt(
         Event::TradeSettled(effects) => {
             (&effects.reference, TradeStage::Settled(position), Mode::Proven, false)
         }
+        Event::TradeBooked(effects) => {
+            (&effects.reference, TradeStage::Booked(position), Mode::Proven, false)
+        }
         Event::ClaimSettled { reference, was_challenged } => {
             (reference, TradeStage::Settled(position), Mode::Optimistic, *was_challenged)
         }

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::statistics::{Percentiles, Statistics};
+use super::{
+    NettingSummary,
+    statistics::{Percentiles, Statistics},
+};
 use crate::{
     faults::FaultReport,
     network::{Network, NodeUsage, read_cpu_time, read_peak_memory_bytes},
@@ -13,7 +16,8 @@ use crate::{
 /// The role under which the replay reports its own process.
 pub(crate) const REPLAY_ROLE: &str = "replay";
 
-/// The figures of a complete replay. A package counts as one order and as one trade.
+/// The figures of a complete replay. A package counts as one order and as one trade, and a booking as a
+/// settlement except in `status_counts` and `netting`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub order_count: u64,
@@ -32,12 +36,18 @@ pub struct Summary {
     pub best_quote_share: Option<f64>,
     /// Of tradable orders: both. Peak rate is the highest rate at which this is at least 0.999.
     pub on_time_best_quote_share: Option<f64>,
+    /// The same share, of the orders that are due 3 s or more after the start of the scenario's last fault.
+    #[serde(default)]
+    pub recovered_share: Option<f64>,
     /// The optimistic orders that settled as proven.
     pub mode_change_count: u64,
     /// The submissions that a gateway refused with a retry hint.
     pub overloaded_reply_count: u64,
     /// The orders that were not submitted again after such a refusal. Their status is `rejected`.
     pub dropped_count: u64,
+    /// The longest time in which some gateway had an order to acknowledge, and acknowledged none.
+    #[serde(default)]
+    pub longest_acknowledgement_gap_ms: f64,
     /// The longest time in which no client obtained a receipt, of those that start before the last order.
     pub longest_receipt_gap_ms: f64,
     /// From each order's time to its verified receipt, by the order's mode. An `_overhead` entry is net of the
@@ -61,6 +71,8 @@ pub struct Summary {
     pub forfeited_claim_count: u64,
     /// The notes that `balances.csv` omits, because their memos do not open them.
     pub unreadable_note_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub netting: Option<NettingSummary>,
     #[serde(flatten)]
     pub injected: FaultReport,
 }
@@ -151,9 +163,13 @@ impl Summary {
             on_time_share: compute_share(statistics.on_time_count),
             best_quote_share: compute_share(statistics.best_quote_count),
             on_time_best_quote_share: compute_share(statistics.on_time_best_quote_count),
+            recovered_share: (statistics.recovered_tradable_count > 0).then(|| {
+                1.0 - statistics.recovered_miss_count as f64 / statistics.recovered_tradable_count as f64
+            }),
             mode_change_count: statistics.mode_change_count,
             overloaded_reply_count: statistics.overloaded_reply_count,
             dropped_count: statistics.dropped_count,
+            longest_acknowledgement_gap_ms: round_to_digits(statistics.longest_acknowledgement_gap_ms, 1),
             longest_receipt_gap_ms: round_to_digits(statistics.longest_receipt_gap_ms, 1),
             latency_ms: statistics.latencies.compute_percentiles(),
             stage_ms: statistics.stages.compute_percentiles(),
@@ -167,6 +183,7 @@ impl Summary {
             challenge_count: statistics.challenge_count,
             forfeited_claim_count: statistics.forfeited_claim_count,
             unreadable_note_count,
+            netting: statistics.netting,
             injected,
         }
     }
@@ -183,11 +200,12 @@ pub(crate) fn format_share(share: Option<f64>) -> String {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let statuses: Vec<_> =
-            self.status_counts.iter().map(|(status, count)| format!("{count} {status}")).collect();
+        let format_counts = |counts: &BTreeMap<String, u64>| {
+            Vec::from_iter(counts.iter().map(|(status, count)| format!("{count} {status}"))).join(", ")
+        };
         let (on_time, best_quote) = (format_share(self.on_time_share), format_share(self.best_quote_share));
         let rows = [
-            ("Orders", format!("{} ({})", self.order_count, statuses.join(", "))),
+            ("Orders", format!("{} ({})", self.order_count, format_counts(&self.status_counts))),
             ("Rate", format!("{}/s offered, {}/s settled", self.offered_per_second, self.settled_per_second)),
             (
                 "Tradable",
@@ -205,7 +223,13 @@ impl fmt::Display for Summary {
                 format!("{} challenged, {} forfeited", self.challenge_count, self.forfeited_claim_count),
             ),
             ("Bonds", format!("{} at the start, {} at the end", self.bond_total_start, self.bond_total_end)),
-            ("Receipts", format!("longest gap {} ms", self.longest_receipt_gap_ms)),
+            (
+                "Gaps",
+                format!(
+                    "at most {} ms in acknowledgements and {} ms in receipts",
+                    self.longest_acknowledgement_gap_ms, self.longest_receipt_gap_ms
+                ),
+            ),
             (
                 "Processes",
                 format!(
@@ -215,7 +239,20 @@ impl fmt::Display for Summary {
             ),
         ];
         rows.iter().try_for_each(|(label, text)| writeln!(formatter, "{label:<11}{text}"))?;
+        if let Some(NettingSummary { status_counts, due_to_settled_ms }) = &self.netting {
+            let delays = due_to_settled_ms.map(|Percentiles { p50, p999, max, .. }| {
+                format!("; from due to settled {p50} ms at p50, {p999} ms at p99.9, at most {max} ms")
+            });
+            writeln!(formatter, "Netted     {}{}", format_counts(status_counts), delays.unwrap_or_default())?;
+        }
         write!(formatter, "{}", self.injected)?;
+        if self.recovered_share.is_some() {
+            let share = format_share(self.recovered_share);
+            writeln!(
+                formatter,
+                "Recovered  {share} on time at the best quote, from 3 s after the last fault began"
+            )?;
+        }
 
         for (title, durations) in [("Latency (ms)", &self.latency_ms), ("Stage (ms)", &self.stage_ms)] {
             writeln!(formatter, "\n{title:<22}{:>10}{:>10}{:>10}{:>10}", "p50", "p99", "p99.9", "max")?;

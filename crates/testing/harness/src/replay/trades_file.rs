@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::Context;
-use vireo_workload::{Order, Workload};
+use vireo_workload::{Keyword, Order, Workload};
 
 use super::outcome::Outcome;
 use crate::background_file::BackgroundFile;
@@ -93,7 +93,7 @@ impl<'a> TradesFile<'a> {
                 trade_line.map(|line| instrument.format_cash(line.cash)),
                 outcome.nullifier,
                 position.map(|position| position.height),
-                trade.map(|trade| trade.mode),
+                trade.map(|trade| if trade.is_netted() { "netted" } else { trade.mode.get_keyword() }),
                 trade.is_some_and(|trade| trade.was_challenged),
                 times_ms.map(|time_ms| time_ms.map(|time_ms| time_ms.round() as u64)),
                 ledger_times_ms,

@@ -1,8 +1,10 @@
 //! A network to try the product on: a fixed market, funded members, and dealers that quote by themselves.
 
+mod credit;
 mod quoter;
 
 use anyhow::{Context, Result};
+pub use credit::grant_sandbox_credit;
 use futures_util::future::try_join_all;
 pub(crate) use quoter::derive_api_key;
 pub use quoter::run_quoter_node;
@@ -20,7 +22,9 @@ use vireo_wallet::split_deposit;
 
 use crate::network::{Endpoints, MemberEndpoint, Network, NetworkSpec, Profile};
 
-const AUTOMATIC_DEALERS: [&str; 2] = ["auto-dealer-1", "auto-dealer-2"];
+/// The automatic dealer whose quotes are nearest to the mid price.
+pub(crate) const BEST_DEALER: &str = "auto-dealer-1";
+const AUTOMATIC_DEALERS: [&str; 2] = [BEST_DEALER, "auto-dealer-2"];
 /// These answer only through a program of the user's.
 const MANUAL_DEALERS: [&str; 2] = ["dealer-1", "dealer-2"];
 const CLIENTS: [&str; 4] = ["client-1", "client-2", "client-3", "client-4"];
@@ -91,6 +95,7 @@ pub fn create_sandbox_spec(profile: Profile) -> NetworkSpec {
     NetworkSpec {
         discard_proofs_above_bytes: None,
         profile,
+        topology: Default::default(),
         parameters: Parameters { challenge_window_ms: 5_000, ..Parameters::default() },
         members: members.map(|(id, role)| (parse_constant(id), role)).collect(),
         instruments: list_instruments().into_iter().map(|(instrument, _)| instrument).collect(),
@@ -107,6 +112,12 @@ pub fn is_sandbox(endpoints: &Endpoints) -> bool {
     endpoints.nodes.iter().any(|node| node.role == Role::Quoter)
 }
 
+pub(crate) async fn connect_member(endpoints: &Endpoints, member: &MemberEndpoint) -> Result<GatewayClient> {
+    let gateway = endpoints.get_node(&member.gateway)?;
+    let api_key = SigningKey::from_secret(&read_key_file(&member.api_key_file)?);
+    GatewayClient::start(ClientConfig::new(api_key, gateway.key, gateway.address.clone())).await
+}
+
 /// Deposits each member's opening holdings, and returns once its gateway has them. Repeating it deposits nothing.
 pub async fn fund_sandbox(network: &Network) -> Result<()> {
     let (endpoints, market) = (network.get_endpoints(), network.load_market()?);
@@ -116,11 +127,12 @@ pub async fn fund_sandbox(network: &Network) -> Result<()> {
         let notes = list_opening_notes(&market, member.role);
         let height = (issuer.deposit(&format!("sandbox-{}", member.id), &member.id, notes).await)
             .with_context(|| format!("cannot deposit the holdings of {}", member.id))?;
-        let gateway = endpoints.get_node(&member.gateway)?;
-        let api_key = SigningKey::from_secret(&read_key_file(&member.api_key_file)?);
-        let client =
-            GatewayClient::start(ClientConfig::new(api_key, gateway.key, gateway.address.clone())).await?;
-        anyhow::Ok(client.get_stream_head(member.id.clone(), height).await?)
+        let client = connect_member(endpoints, member).await?;
+        match client.get_stream_head(member.id.clone(), height).await {
+            // The member has revoked its key since an earlier call.
+            Err(error) if error.code == vireo_gateway::api::ErrorCode::Unauthorized => Ok(()),
+            result => anyhow::Ok(result.map(drop)?),
+        }
     };
     try_join_all(endpoints.members.iter().map(fund_member)).await.map(drop)
 }

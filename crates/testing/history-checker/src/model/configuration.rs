@@ -1,4 +1,5 @@
-//! The configuration changes: their order, their signatures, and which venue keys they leave valid.
+//! The configuration changes: their order, their signatures, which venue keys they leave valid, and which
+//! accounts they leave frozen.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -19,6 +20,9 @@ pub(super) struct ConfigurationModel {
     bond_accounts: Vec<PublicKey>,
     retired_count: usize,
     expiries_ms: BTreeMap<KeySet, u64>,
+    frozen_accounts: HashSet<PublicKey>,
+    /// The ledger treats these as frozen for ever.
+    replaced_issuers: HashSet<PublicKey>,
 }
 
 impl ConfigurationModel {
@@ -32,7 +36,17 @@ impl ConfigurationModel {
             bond_accounts: genesis.venues.iter().map(|venue| venue.bond_account).collect(),
             retired_count: 0,
             expiries_ms: key_sets.map(|key_set| (key_set, NO_EXPIRY)).collect(),
+            frozen_accounts: HashSet::new(),
+            replaced_issuers: HashSet::new(),
         }
+    }
+
+    pub fn is_frozen(&self, account: &PublicKey) -> bool {
+        self.frozen_accounts.contains(account) || self.replaced_issuers.contains(account)
+    }
+
+    pub fn has_frozen_accounts(&self) -> bool {
+        !(self.frozen_accounts.is_empty() && self.replaced_issuers.is_empty())
     }
 
     pub fn find_bond_account(&self, venue: VenueId) -> Option<PublicKey> {
@@ -72,6 +86,18 @@ impl ConfigurationModel {
             ChangeAction::ReplaceOperators(ref operators) => {
                 self.operators = operators.clone();
                 return entries;
+            }
+            ChangeAction::FreezeAccount { account } => {
+                self.frozen_accounts.insert(account);
+                return vec![(StateKey::IsFrozen(account), StateValue::IsFrozen(true))];
+            }
+            ChangeAction::UnfreezeAccount { account } => {
+                self.frozen_accounts.remove(&account);
+                return vec![(StateKey::IsFrozen(account), StateValue::IsFrozen(false))];
+            }
+            ChangeAction::ReplaceIssuerKey { account, .. } => {
+                self.replaced_issuers.insert(account);
+                return vec![(StateKey::IssuerRevision(account), StateValue::Revision(signed.change.number))];
             }
             ChangeAction::ReplaceSettlementNode { .. }
             | ChangeAction::RecoverCommittee(_)

@@ -3,6 +3,8 @@
 
 mod claims;
 mod configuration;
+mod freezes;
+mod obligations;
 mod situations;
 mod windows;
 
@@ -15,12 +17,13 @@ use vireo_gateway::api::BondReport;
 use vireo_ledger_rules::{SetElement, SetHash, StateTree, charge_payment};
 use vireo_protocol::{
     BondBalance, BondChange, ChangeAction, Event, Header, LineLegs, Note, Nullifier, Party, PaymentBudget,
-    PaymentEffects, Record, Refusal, Rules, StateKey, StateValue, Stream, TradeEffects, TradeReference,
-    VenueId, VenueStatus, derive_state_salt, list_leg_notes,
+    PaymentEffects, Record, Refusal, Rules, SetKind, StateKey, StateValue, Stream, TradeEffects,
+    TradeReference, VenueId, VenueStatus, derive_state_salt, list_leg_notes,
 };
 
 use self::{
-    claims::OpenClaim, configuration::ConfigurationModel, situations::Situations, windows::WindowRows,
+    claims::OpenClaim, configuration::ConfigurationModel, obligations::Obligations, situations::Situations,
+    windows::WindowRows,
 };
 use crate::{
     Context, Promise,
@@ -39,6 +42,7 @@ pub(crate) struct LedgerModel<'a> {
     spent_notes: HashSet<Nullifier>,
     consumed_nullifiers: HashSet<Nullifier>,
     claims: HashMap<Nullifier, OpenClaim>,
+    obligations: Obligations,
     record_counts: HashMap<Stream, u64>,
     bonds: HashMap<PublicKey, BondBalance>,
     venues: HashMap<VenueId, VenueStatus>,
@@ -70,6 +74,7 @@ impl<'a> LedgerModel<'a> {
             spent_notes: HashSet::new(),
             consumed_nullifiers: HashSet::new(),
             claims: HashMap::new(),
+            obligations: Obligations::default(),
             record_counts: HashMap::new(),
             bonds: HashMap::new(),
             venues: HashMap::new(),
@@ -151,6 +156,7 @@ impl<'a> LedgerModel<'a> {
             record.list_positions().map(|(_, sequence)| sequence).eq(sequences),
             "a stream has a gap or a repetition at height {height}"
         );
+        self.check_freezes(&record.event);
         match record.event {
             Event::TradeSettled(ref effects) => {
                 self.start_trade(effects);
@@ -226,6 +232,12 @@ impl<'a> LedgerModel<'a> {
             }
             Event::OperationRefused { digest, .. } => self.consume_nullifier(Nullifier(digest.0)),
             Event::WindowsStarted { certified_height } => self.start_windows(certified_height),
+            Event::TradeBooked(ref effects) => self.book_trade(effects),
+            Event::SetTendered(ref tendered) => self.tender_set(tendered),
+            Event::SetSettled(ref set) => self.accept_set(set, SetKind::Settlement),
+            Event::SetCancelled(ref set) => self.accept_set(set, SetKind::Cancellation),
+            Event::SetReleased { ref released, signer } => self.release_set(released, signer),
+            Event::NettingApplied(ref effects) => self.apply_netting(effects),
         }
     }
 
@@ -350,7 +362,9 @@ impl<'a> LedgerModel<'a> {
                 .map(SetHash::from_elements)
                 .reduce(SetHash::default, SetHash::merge)
         }
-        let notes = self.notes.par_iter().map(|(note, _)| SetElement::UnspentNote(note));
+        let obligation_ids = self.obligations.list_ids();
+        let notes =
+            self.notes.par_iter().map(|(note, _)| note).chain(&obligation_ids).map(SetElement::UnspentNote);
         let nullifiers = self.consumed_nullifiers.par_iter().map(SetElement::ConsumedNullifier);
         let claims = self.claims.par_iter().map(|(_, open)| SetElement::OpenClaim(&open.claim));
         hash_elements(notes.chain(nullifiers).chain(claims))

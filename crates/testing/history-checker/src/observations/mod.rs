@@ -21,10 +21,10 @@ use vireo_protocol::{CertifiedHeader, Nullifier, Party};
 use vireo_workload::FaultAction;
 
 pub(crate) use self::external_faults::EXTERNAL_FAULTS_FILE_NAME;
-pub(crate) use self::outages::covers_longest_wait;
+pub(crate) use self::outages::{compute_auction_interval_ms, covers_longest_wait};
 pub(crate) use self::parse::{
     Fingerprint, ReportedTrade, SentLine, SentOrder, compute_acceptance, compute_deposit_fingerprint,
-    compute_fingerprint, get_final_outcome,
+    compute_fingerprint, get_final_outcome, get_final_stage,
 };
 use self::parse::{Observation, Progress, StatusObservation, get_account, read_chunks};
 pub(crate) use self::quotes::ObservedQuote;

@@ -8,7 +8,8 @@ use std::{
 use anyhow::Result;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::MembersFile;
-use vireo_harness::network::Layout;
+use vireo_harness::network::{Layout, split_process_name};
+use vireo_market::timing::WAIVER_MARGIN_MS;
 use vireo_protocol::{
     VenueId,
     limits::{DECISION_FAULT_BOUND, SETTLEMENT_FAULT_BOUND},
@@ -23,14 +24,48 @@ use crate::Context;
 const RECOVERY_MS: u64 = 5_000;
 /// How long a venue waits for a dealer's gateway beyond the quote timeout.
 const MAX_AUCTION_EXTENSION_MS: u64 = 3_000;
+/// A gateway demotes a replica that has been absent this long, after which the other two restart without it.
+const DEMOTION_US: u64 = 5_000_000;
 
 impl Observations {
+    /// Adds an outage of a gateway for each time at which two of its replicas are faulty. One alone excuses nothing.
+    pub fn add_replica_outages(&mut self) {
+        let replica_faults: Vec<_> = (self.list_outages(&(0..=u64::MAX)))
+            .flat_map(|fault| fault.nodes.iter().map(move |name| (split_process_name(name), fault)))
+            .filter(|((_, replica_index), _)| replica_index.is_some())
+            .collect();
+        let mut outages = Vec::new();
+        for &((gateway, first_index), first) in &replica_faults {
+            for &((_, second_index), second) in
+                replica_faults.iter().filter(|((name, _), _)| *name == gateway)
+            {
+                if first_index != second_index
+                    && (first.started_us..=first.ended_us).contains(&second.started_us)
+                {
+                    let is_demoted = second.started_us - first.started_us > DEMOTION_US;
+                    let restarted_us =
+                        if is_demoted { second.ended_us } else { second.ended_us.max(first.ended_us) };
+                    // A replica that has not restarted counts at once, without its peers.
+                    let ended_us = ([first, second].into_iter())
+                        .filter(|fault| matches!(fault.action, FaultAction::Pause | FaultAction::Partition))
+                        .filter(|fault| !is_demoted || fault.started_us == second.started_us)
+                        .fold(restarted_us, |ended_us, fault| ended_us.min(fault.ended_us));
+                    let (action, nodes) = (FaultAction::Kill, [gateway.to_owned()].into());
+                    outages.push(Fault { action, nodes, ended_us, ..*second });
+                }
+            }
+        }
+        let first_index = self.faults.keys().next_back().map_or(0, |index| index.saturating_add(1));
+        self.faults.extend((first_index..=usize::MAX).zip(outages));
+    }
+
     /// Reads which accounts each faulty gateway hosts.
     pub fn add_gateway_accounts(&mut self, context: Context, layout: &Layout) -> Result<()> {
         let names: BTreeSet<_> = self
             .faults
             .values()
             .flat_map(|fault| &fault.nodes)
+            .filter(|name| split_process_name(name).1.is_none())
             .chain(self.stream_resets.iter().map(|(name, _)| name))
             .collect();
         for name in names {
@@ -125,6 +160,16 @@ impl Observations {
 /// Returns whether a venue can have stopped waiting for a dealer's gateway within `interval_ms`.
 pub(crate) fn covers_longest_wait(interval_ms: &RangeInclusive<u64>, quote_timeout_ms: u64) -> bool {
     interval_ms.end().saturating_sub(*interval_ms.start()) >= quote_timeout_ms + MAX_AUCTION_EXTENSION_MS
+}
+
+/// Returns the part of an order's `open_ms` in which the auction of an attempt from `start_ms` can be running.
+pub(crate) fn compute_auction_interval_ms(
+    start_ms: u64,
+    open_ms: &RangeInclusive<u64>,
+    quote_timeout_ms: u64,
+) -> RangeInclusive<u64> {
+    let end_ms = start_ms.saturating_add(quote_timeout_ms + MAX_AUCTION_EXTENSION_MS + WAIVER_MARGIN_MS);
+    start_ms.min(*open_ms.end()).max(*open_ms.start())..=end_ms.min(*open_ms.end())
 }
 
 fn is_data_loss(fault: &&Fault) -> bool {

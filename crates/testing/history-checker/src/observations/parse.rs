@@ -70,6 +70,7 @@ pub(crate) struct SentOrder {
     pub sent_us: u64,
     pub client: PublicKey,
     pub mode: Mode,
+    pub is_netted: bool,
     pub lines: Box<[SentLine]>,
     pub dealers: Box<[Fingerprint]>,
     pub settlement_date: Option<vireo_market::Date>,
@@ -319,7 +320,8 @@ fn reduce_order(context: Context, sent_us: u64, client: PublicKey, order: &NewOr
     SentOrder {
         sent_us,
         client,
-        mode: order.mode,
+        mode: order.mode.get_ledger_mode(),
+        is_netted: order.mode.is_netted(),
         lines: lines.collect(),
         dealers: dealers.map(|account| compute_fingerprint(&account)).collect(),
         settlement_date: order.settlement_date,
@@ -356,6 +358,18 @@ pub(crate) fn get_final_outcome(event: &Event) -> Option<(&TradeReference, bool)
     }
 }
 
+/// Returns the order whose final status `event` gives, with the stage of that status.
+pub(crate) fn get_final_stage(event: &Event, position: LedgerPosition) -> Option<(Nullifier, TradeStage)> {
+    if let Event::TradeBooked(effects) = event {
+        return Some((effects.reference.nullifier, TradeStage::Booked(position)));
+    }
+    let (reference, is_settled) = get_final_outcome(event)?;
+    Some((
+        reference.nullifier,
+        if is_settled { TradeStage::Settled(position) } else { TradeStage::Rejected(position) },
+    ))
+}
+
 fn reduce_status(
     context: Context,
     order_key: Fingerprint,
@@ -370,12 +384,12 @@ fn reduce_status(
             TradeStage::Pending => Progress::Pending,
             TradeStage::Challenged { .. } => Progress::Challenged,
             TradeStage::Defended => Progress::Defended,
-            TradeStage::Settled(position) | TradeStage::Rejected(position) => {
+            TradeStage::Settled(position) | TradeStage::Rejected(position) | TradeStage::Booked(position) => {
                 let outcome = receipt.as_ref().filter(|receipt| receipt.height == position.height);
-                let outcome =
-                    outcome.and_then(|receipt| get_final_outcome(&receipt.get_proved_record()?.record.event));
-                let outcome = outcome.map(|(reference, is_settled)| (reference.nullifier, is_settled));
-                if outcome != Some((nullifier, matches!(trade.stage, TradeStage::Settled(_)))) {
+                let outcome = outcome.and_then(|receipt| {
+                    get_final_stage(&receipt.get_proved_record()?.record.event, position)
+                });
+                if outcome != Some((nullifier, trade.stage)) {
                     violate!(context, P1, "order {nullifier:.16} was reported final without its receipt");
                 }
                 final_trade = Some(reduce_trade(context, client, trade));

@@ -69,7 +69,7 @@ fn decrypt_payout(keys: &ViewingKeys, payout: &Payout) -> Candidate {
 
 fn decrypt_memos(keys: &ViewingKeys, event: &Event) -> Vec<Candidate> {
     match event {
-        Event::TradeSettled(effects) | Event::ClaimAccepted { effects, .. } => {
+        Event::TradeSettled(effects) | Event::TradeBooked(effects) | Event::ClaimAccepted { effects, .. } => {
             Party::ALL.map(|party| decrypt_trade(keys, effects, party)).into()
         }
         Event::PaymentApplied(effects) => {

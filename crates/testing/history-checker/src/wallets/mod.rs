@@ -4,6 +4,7 @@
 //! each trade is shown to balance in plaintext.
 
 mod memos;
+mod netting;
 
 use std::{
     cmp::Reverse,
@@ -14,11 +15,15 @@ use rayon::prelude::*;
 use vireo_crypto::{Commitment, Opening, PublicKey};
 use vireo_gateway::api::Balances;
 use vireo_protocol::{
-    AssetId, Event, Note, Nullifier, Party, PaymentEffects, PaymentKind, Stream, TradeEffects, list_leg_notes,
+    AssetId, Event, Header, Note, Nullifier, Party, PaymentEffects, PaymentKind, Stream, TradeEffects,
+    list_leg_notes,
 };
 
-use self::memos::{OpenedMemo, are_openings_valid};
 pub(crate) use self::memos::{OpenedMemos, ViewingKeys, load_viewing_keys, open_memos};
+use self::{
+    memos::{OpenedMemo, are_openings_valid},
+    netting::NettingState,
+};
 use crate::{
     Context, Promise,
     block::PreparedBlock,
@@ -49,7 +54,7 @@ impl OpenedNote {
     }
 }
 
-/// One party's side of a pending claim.
+/// One party's side of a pending claim, or a set that it has tendered.
 struct Escrow {
     proceeds: Vec<OpenedNote>,
     refunds: Vec<OpenedNote>,
@@ -129,7 +134,9 @@ impl Wallet<'_> {
 pub(crate) struct WalletModel<'a> {
     context: Context<'a>,
     observations: &'a Observations,
+    keys: &'a ViewingKeys,
     wallets: HashMap<PublicKey, Wallet<'a>>,
+    netting: NettingState,
     /// What has entered the wallets from outside, minus what has left them.
     supplies: BTreeMap<AssetId, i128>,
     /// Whether some trade had a party whose seed is unknown, so that the wallets are not a closed system.
@@ -141,7 +148,7 @@ pub(crate) struct WalletModel<'a> {
 }
 
 impl<'a> WalletModel<'a> {
-    pub fn new(context: Context<'a>, observations: &'a Observations, keys: &ViewingKeys) -> Self {
+    pub fn new(context: Context<'a>, observations: &'a Observations, keys: &'a ViewingKeys) -> Self {
         let mut wallets: HashMap<_, _> = keys.keys().map(|account| (*account, Wallet::default())).collect();
         for (account, balances) in &observations.balance_reads {
             wallets.entry(*account).and_modify(|wallet| wallet.reads.push(balances));
@@ -150,7 +157,9 @@ impl<'a> WalletModel<'a> {
         Self {
             context,
             observations,
+            keys,
             wallets,
+            netting: NettingState::default(),
             supplies: BTreeMap::new(),
             has_foreign_trade: false,
             deposits: HashSet::new(),
@@ -162,7 +171,7 @@ impl<'a> WalletModel<'a> {
     pub fn apply_blocks(&mut self, blocks: &[PreparedBlock]) {
         for block in blocks {
             for (record, memos) in block.records.iter().zip(&block.memos) {
-                self.apply_event(block.header.height, &record.event, memos);
+                self.apply_event(&block.header, &record.event, memos);
             }
         }
         let context = self.context;
@@ -182,7 +191,8 @@ impl<'a> WalletModel<'a> {
         self.unchecked_change.clear();
     }
 
-    fn apply_event(&mut self, height: u64, event: &Event, memos: &OpenedMemos) {
+    fn apply_event(&mut self, header: &Header, event: &Event, memos: &OpenedMemos) {
+        let height = header.height;
         for stream in event.list_streams() {
             if let Stream::Account(account) = stream
                 && let Some(wallet) = self.wallets.get_mut(&account)
@@ -204,6 +214,7 @@ impl<'a> WalletModel<'a> {
         if let Event::PaymentApplied(effects) = event {
             self.apply_payment(height, effects, memos);
         }
+        self.apply_netting_event(header, event, memos);
     }
 
     fn start_trade(&mut self, height: u64, effects: &TradeEffects, party: Party, memo: Option<&OpenedMemo>) {

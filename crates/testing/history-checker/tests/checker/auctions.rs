@@ -4,7 +4,8 @@ use vireo_crypto::Digest;
 use vireo_gateway::api::{DeclineReason, Failure, NewOrder, OrderState, OrderStatus, QuoteState};
 use vireo_harness::history::HistoryRecord;
 use vireo_history_checker::{Promise::*, Verdict};
-use vireo_protocol::Nullifier;
+use vireo_protocol::{CertifiedBlock, ChangeAction, Event, Header, Nullifier, Record, build_record_tree};
+use vireo_prover::testing::derive_test_key;
 use vireo_workload::FaultAction;
 
 use crate::{assert_violation, run::*};
@@ -137,6 +138,27 @@ fn catch_a_delayed_better_quote_that_was_reported_as_lost() {
 }
 
 #[test]
+fn permit_a_better_quote_only_for_an_outage_during_its_own_auction() {
+    for (start_ms, verdict) in [(100, Verdict::Holds), (8_000, Verdict::Violated)] {
+        let (mut output, _) = create_output_with_better_quote(400);
+        // The order stays open for 10 s longer.
+        output
+            .history
+            .iter_mut()
+            .filter(|entry| entry.time_us > 400_000)
+            .for_each(|entry| entry.time_us += 10_000_000);
+        let (action, nodes) =
+            (FaultAction::Pause, (0..3).map(|index| format!("decision-0-{index}")).collect());
+        output.insert_record(
+            start_ms,
+            HistoryRecord::FaultStarted { fault_index: 0, action, nodes, offset_ms: None },
+        );
+
+        assert_eq!(output.check_files().get_promise(P12).get_verdict(), verdict, "start_ms {start_ms}");
+    }
+}
+
+#[test]
 fn permit_a_better_quote_only_for_a_fault_beyond_the_bound_of_its_venue() {
     for (committee, count, verdict) in [
         ("decision-0", 3, Verdict::Holds),
@@ -227,4 +249,35 @@ fn catch_a_trade_on_a_quote_that_was_reported_as_lost() {
     let (mut output, nullifier) = create_output();
     end_quote(&mut output, "dealer-0", nullifier, QuoteState::Lost);
     assert_eq!(output.check_files().get_promise(P15).get_verdict(), Verdict::Holds);
+}
+
+#[test]
+fn permit_a_better_quote_only_of_a_dealer_that_was_frozen_before_the_trade() {
+    let trade_time_ms = create_output().0.logs[0][TRADE_HEIGHT as usize - 1].0.ledger_time_ms;
+    for (dealer, ledger_time_ms, verdict) in [
+        ("dealer-3", trade_time_ms, Verdict::Holds),
+        ("dealer-3", trade_time_ms + 1, Verdict::Violated),
+        ("dealer-2", trade_time_ms, Verdict::Violated),
+    ] {
+        let (mut output, _) = create_output_with_better_quote(400);
+        let signed = output
+            .network
+            .sign_change(ChangeAction::FreezeAccount { account: derive_test_key(dealer) }, Vec::new());
+        let records =
+            vec![Record { event: Event::ConfigurationChanged(Box::new(signed)), sequences: vec![0] }];
+        let record_root = build_record_tree(&records).get_root();
+        let header = Header {
+            height: TRADE_HEIGHT,
+            change_count: 1,
+            ledger_time_ms,
+            record_root,
+            ..Header::default()
+        };
+        let certificate = output.network.certify_header(header);
+        output.network.apply_changes(&CertifiedBlock { certificate, records });
+
+        let report = output.check_files();
+
+        assert_eq!(report.get_promise(P12).get_verdict(), verdict, "{report}");
+    }
 }

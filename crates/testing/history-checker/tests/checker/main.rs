@@ -1,9 +1,11 @@
 //! The checker passes an honest run, and catches each tampered one under the right promise.
 
+mod account_changes;
 mod auctions;
 mod deliveries;
 mod failures;
 mod market_changes;
+mod netting;
 mod outages;
 mod repeated_auctions;
 mod run;

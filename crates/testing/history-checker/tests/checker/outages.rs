@@ -129,3 +129,16 @@ fn catch_a_final_failure_that_changes_after_a_wipe_of_its_gateway() {
     let report = check_with_fault(output, Wipe, vec!["gateway".into()], RESPONSE_MS);
     assert_violation(&report, P13, "two different final failures");
 }
+
+#[test]
+fn count_only_two_faulty_replicas_as_an_outage_of_their_gateway() {
+    for replica_count in [1, 2] {
+        let (output, names) = create_settled_false_claim();
+        let list_replicas = |name| (0..replica_count).map(move |index| format!("{name}.{index}"));
+
+        let report =
+            check_with_fault(output, Kill, names.iter().flat_map(list_replicas).collect(), RESPONSE_MS);
+
+        assert_eq!(report.get_promise(P5).violations.is_empty(), replica_count == 2, "{report}");
+    }
+}

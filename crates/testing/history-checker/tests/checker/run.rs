@@ -28,7 +28,7 @@ use vireo_prover::{
         BOND_ID, TestNetwork, create_genesis_spec, create_market_spec, derive_test_keys, derive_test_secret,
     },
 };
-use vireo_runtime::{Log, write_json, write_secret_json};
+use vireo_runtime::{Log, write_changes, write_json, write_secret_json};
 use vireo_settlement::{Block, SubmissionLogEntry, SubmissionRecord};
 use vireo_store::{CompressedRecords, Format, LedgerLogEntry};
 use vireo_wallet::{Wallet, open_events};
@@ -131,7 +131,12 @@ impl Run {
             vec![duplicate],
             Vec::new(),
         ];
+        Self::from_schedule(network, schedule.into())
+    }
 
+    /// Verifies and executes the submissions of each block.
+    pub fn from_schedule(mut network: TestNetwork, schedule: Vec<Vec<Submission>>) -> Self {
+        let configuration = network.configuration.clone();
         let mut ledger = Ledger::new(configuration.clone(), MemoryStorage::default());
         let execute_block = |(submissions, height): (Vec<Submission>, u64)| {
             let verified = verify_submissions(&configuration, &submissions, &mut network.rng);
@@ -203,7 +208,7 @@ impl Run {
                 reference: order_id.into(),
                 lines: vec![NewOrderLine { instrument, side: Side::Buy, quantity: QUANTITY, limit_price }],
                 dealers: dealers.to_vec(),
-                mode: if order_id == "proven" { Mode::Proven } else { Mode::Optimistic },
+                mode: if order_id == "proven" { Mode::Proven.into() } else { Mode::Optimistic.into() },
                 path_count: 2,
                 settlement_date: None,
                 lifetime_ms: None,
@@ -322,8 +327,9 @@ impl Run {
         for opened in open_events(own_events.map(|event| (&keys, event)), &mut network.rng) {
             wallet.apply_event(&opened);
         }
-        let escrows = wallet.sum_escrows();
-        let assets = wallet.sum_notes().into_iter().map(|(asset, available)| {
+        let (escrows, mut totals) = (wallet.sum_escrows(), wallet.sum_notes());
+        escrows.keys().for_each(|asset| _ = totals.entry(*asset).or_default());
+        let assets = totals.into_iter().map(|(asset, available)| {
             let escrow = escrows.get(&asset).copied().unwrap_or_default();
             let asset = network.market.get_asset(&asset).unwrap().clone();
             AssetBalance {
@@ -435,6 +441,7 @@ impl Output {
             let data_directory = directory.join(format!("nodes/settlement-{node_index}/data"));
             write_log(&data_directory.join("ledger/log"), entries.map(|entry| encode(&entry)));
         }
+        write_changes(&directory.join("changes.json"), configuration).unwrap();
         write_log(&directory.join("nodes/settlement-0/data/pending"), self.archive.iter().map(encode));
         directory
     }

@@ -51,7 +51,7 @@ impl Adversary {
         if delays_auctions && now_ms >= self.next_heartbeat_ms {
             self.next_heartbeat_ms = now_ms + HEARTBEAT_INTERVAL_MS;
             let (gateway, heartbeat) =
-                (get_member(LYING_DEALER).gateway, Heartbeat { absent_dealers: Vec::new() });
+                (get_member(LYING_DEALER).gateway, Heartbeat { absent_dealers: Vec::new(), is_idle: false });
             let nodes = DIRECTORY.configuration.venues.iter().flat_map(|venue| venue.decision_nodes);
             self.outgoing.extend(nodes.map(|node| (gateway, Envelope::new(node, &heartbeat))));
         }

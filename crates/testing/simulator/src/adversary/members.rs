@@ -60,7 +60,8 @@ pub fn sign_order(
         dealers: order.dealers.iter().map(|dealer| get_key(dealer.as_str())).collect(),
         venues,
         min_quote_expiry_ms: 0,
-        is_claim_allowed: order.mode == Mode::Optimistic,
+        value_date: None,
+        is_claim_allowed: order.mode.get_ledger_mode() == Mode::Optimistic,
         expiry_ms: ledger_time_ms + ORDER_LIFETIME_MS,
         funding,
     };

@@ -140,9 +140,12 @@ impl Adversary {
 
     /// Lists every correct dealer as silent, if `envelope` answers a poll.
     fn falsify_silence(envelope: &mut Envelope) {
-        if let Ok(ToMember::Acknowledgement { round, credit, silent_dealers: Some(_) }) = envelope.decode() {
+        if let Ok(ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(_) }) =
+            envelope.decode()
+        {
             let dealers = DEALERS.map(|dealer| SilentDealer { dealer: get_key(dealer), duration_ms: 60_000 });
-            let message = ToMember::Acknowledgement { round, credit, silent_dealers: Some(dealers.into()) };
+            let message =
+                ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(dealers.into()) };
             *envelope = Envelope::new(envelope.peer, &message);
         }
     }

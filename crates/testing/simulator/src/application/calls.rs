@@ -67,6 +67,8 @@ impl Request {
             }
             Self::Gateway(_, Call::GetBalances { .. }) => "a read of balances",
             Self::Gateway(_, Call::SetKillSwitch { .. }) => "a kill switch",
+            Self::Gateway(_, Call::SetCreditLimits { .. }) => "credit limits",
+            Self::Gateway(_, Call::SetHolds { .. }) => "holds",
             Self::Gateway(..) => "a quote",
             Self::Operation(operation) => operation.get_id(),
             Self::Supply => "a read of the supply",

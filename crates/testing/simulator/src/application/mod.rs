@@ -11,8 +11,8 @@ use std::{
 use rand::rngs::ChaCha8Rng;
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::{
-    ApiError, Call, ErrorCode, EventBatch, EventCursor, EventKind, EventPoll, GatewayResponse, MemberEvent,
-    OrderReport, OrderState, OrderStatus, Reply,
+    ApiError, Call, CreditLimit, ErrorCode, EventBatch, EventCursor, EventKind, EventPoll, GatewayResponse,
+    Holds, MemberEvent, OrderReport, OrderState, OrderStatus, Reply,
 };
 use vireo_issuer::api::{IssuerError, IssuerReply, IssuerResponse};
 use vireo_protocol::{
@@ -25,7 +25,7 @@ use self::calls::Calls;
 pub use self::calls::Request;
 use crate::{
     Counter, Promise,
-    directory::{CLIENTS, DEALERS, GATEWAYS, LYING_CLIENT, OPERATOR, get_key, get_member},
+    directory::{CLIENTS, DEALERS, GATEWAYS, LYING_CLIENT, OPERATOR, get_key, get_member, parse_literal},
     oracle::SharedOracle,
     report::{CheckResult, Recorder, require},
     workload::{Operation, Workload},
@@ -77,6 +77,34 @@ impl Application {
             application.calls.schedule_request(0, Request::Operation(deposit.clone()));
         }
         application
+    }
+
+    /// Grants the workload's credit. A gateway that had credit before its first catch-up would first wait as after a restart.
+    pub fn grant_credit(&mut self) {
+        let mut limits = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (&(grantor, counterparty), &max_open_value) in &self.workload.credit_limits {
+            let limit = CreditLimit {
+                currency: parse_literal("USD"),
+                max_open_value,
+                max_tenor_days: 7,
+                max_overdue_value: None,
+            };
+            limits.entry(grantor).or_default().insert(get_member(counterparty).id.clone(), limit);
+        }
+        for (grantor, limits) in limits {
+            self.calls.schedule_call(0, grantor, |member| Call::SetCreditLimits { member, limits });
+        }
+    }
+
+    /// Makes every client and dealer hold all obligations with the other side, or none.
+    pub fn set_holds(&mut self, is_held: bool) {
+        for (members, others) in [(&CLIENTS[..], &DEALERS[..]), (&DEALERS, &CLIENTS)] {
+            let counterparties = others.iter().filter(|_| is_held).map(|other| get_member(other).id.clone());
+            let holds = Holds { counterparties: counterparties.collect(), ..Holds::default() };
+            for member in members {
+                self.calls.schedule_call(0, member, |member| Call::SetHolds { member, holds: holds.clone() });
+            }
+        }
     }
 
     /// Schedules the orders, operations and kill switches, whose times count from `start_ms`.
@@ -217,6 +245,7 @@ impl Application {
                 self.recorder.append_log(format_args!("{member}: quote {request_id:.8} is {state:?}"));
                 self.oracle.borrow_mut().record_quote_state(*request_id, member.as_str(), state);
             }
+            (Call::SetCreditLimits { .. } | Call::SetHolds { .. }, Ok(Reply::Credit(_))) => {}
             (_, Ok(Reply::Events(batch))) => self.handle_events(gateway, batch)?,
             (Call::SubmitOrder { .. }, Ok(Reply::Order(report))) => {
                 self.handle_acceptance(gateway, &report)?

@@ -67,6 +67,12 @@ impl Oracle {
         })
     }
 
+    /// Lists the faults that have started by the trade of `planned`, or by the current time.
+    pub(super) fn list_started_faults(&self, planned: &PlannedOrder) -> impl Iterator<Item = &Fault> {
+        let end_ms = self.get_end_ms(planned);
+        self.plan.faults.iter().filter(move |fault| fault.period_ms.start <= end_ms)
+    }
+
     /// Returns whether a fault of the links or of the gateway of `dealer` could keep its quote out of the auction of the
     /// attempt `digest`. That takes the gateway's signed timeout, or the client's waiver.
     pub(super) fn can_lose_quote(&self, dealer: &str, planned: &PlannedOrder, digest: &Digest) -> bool {

@@ -1,6 +1,7 @@
 //! Checks the promises against a model that knows every secret and shares no rule with the ledger.
 
 mod claims;
+mod credit;
 mod exemptions;
 mod exposure;
 mod funding;
@@ -32,8 +33,8 @@ use vireo_prover::CertifiedBatch;
 use vireo_settlement::{Block, MAX_CLOCK_SKEW_MS};
 
 use self::{
-    claims::Claims, exemptions::SentAttempt, exposure::Exposure, funding::Fundings, notes::Notes,
-    privacy::Scanner,
+    claims::Claims, credit::Credit, exemptions::SentAttempt, exposure::Exposure, funding::Fundings,
+    notes::Notes, privacy::Scanner,
 };
 use crate::{
     Counter, Plan,
@@ -83,6 +84,7 @@ pub struct Oracle {
     /// The dealers that a client has waived, by order digest.
     waived_dealers: BTreeMap<Digest, DealerMask>,
     fundings: Fundings,
+    credit: Credit,
 }
 
 impl Oracle {
@@ -108,6 +110,7 @@ impl Oracle {
             attempts: BTreeMap::new(),
             waived_dealers: BTreeMap::new(),
             fundings: Fundings::default(),
+            credit: Credit::default(),
             plan,
             workload,
             recorder,
@@ -124,6 +127,15 @@ impl Oracle {
 
     pub fn has_open_claims(&self) -> bool {
         self.claims.has_open_claims()
+    }
+
+    pub fn has_open_sets(&self) -> bool {
+        self.notes.count_open_sets() > 0
+    }
+
+    /// Returns whether a due obligation is open, unless its dealer is `ignored_dealer`.
+    pub fn has_due_obligations(&self, ignored_dealer: Option<&str>) -> bool {
+        self.notes.list_unsettled_dealers().any(|dealer| Some(get_name(&dealer)) != ignored_dealer)
     }
 
     pub fn has_lost_disk(&self, member: &str) -> bool {
@@ -354,10 +366,34 @@ impl Oracle {
                 self.notes.release_escrow(&effects.reference, false)?;
                 (Counter::ProvenTrades, &effects.reference)
             }
+            Event::TradeBooked(effects) => {
+                self.notes.book_trade(header, effects)?;
+                self.check_requested_terms(header, &effects.reference.nullifier)?;
+                self.check_booking(&effects.reference)?;
+                (Counter::BookedTrades, &effects.reference)
+            }
             Event::ClaimAccepted { effects, .. } => {
                 self.notes.apply_trade(header, effects, true)?;
                 self.check_requested_terms(header, &effects.reference.nullifier)?;
                 (Counter::Claims, &effects.reference)
+            }
+            Event::SetTendered(_)
+            | Event::SetSettled(_)
+            | Event::SetCancelled(_)
+            | Event::SetReleased { .. }
+            | Event::NettingApplied(_) => {
+                if let Some(set) = event.find_set() {
+                    let (name, tenderer, counterparty) =
+                        (<&str>::from(event), get_name(&set.tenderer), get_name(&set.counterparty));
+                    self.recorder.append_log(format_args!(
+                        "block {}: {name} from {tenderer} to {counterparty}",
+                        header.height
+                    ));
+                }
+                self.recorder.add_count(Counter::SettledSets, matches!(event, Event::SetSettled(_)).into());
+                self.recorder
+                    .add_count(Counter::ReleasedSets, matches!(event, Event::SetReleased { .. }).into());
+                return self.notes.apply_netting_event(event);
             }
             Event::ClaimChallenged { reference, .. } => (Counter::Challenges, reference),
             Event::ClaimDefended { reference, .. } => (Counter::DefendedClaims, reference),
@@ -384,7 +420,7 @@ impl Oracle {
             }
             _ => return Ok(()),
         };
-        if matches!(counter, Counter::ProvenTrades | Counter::Claims) {
+        if matches!(counter, Counter::ProvenTrades | Counter::Claims | Counter::BookedTrades) {
             let order_id = self.notes.get_order_id(&reference.nullifier).to_owned();
             self.fundings.winners.insert((order_id.clone(), reference.dealer));
             self.fundings.decided_orders.insert(order_id.clone());

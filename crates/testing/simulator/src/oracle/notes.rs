@@ -1,5 +1,7 @@
 //! The notes and escrows in plaintext. Each event must move exactly what its owners signed.
 
+mod obligations;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, Opening, PublicKey, Signature};
@@ -10,6 +12,7 @@ use vireo_protocol::{
 };
 use vireo_prover::{derive_trade, open_payout_memo};
 
+use self::obligations::Obligations;
 use super::operations::AppliedPayment;
 use crate::{
     Promise,
@@ -31,6 +34,7 @@ pub struct AcceptedTrade {
     pub cash: Vec<u64>,
     /// Whether the client's memo still has the salt that holds the fingerprint of the order's terms.
     pub has_fingerprint: bool,
+    pub is_netted: bool,
     /// `None` while the legs are in escrow.
     pub was_refunded: Option<bool>,
     legs: Vec<LineLegs>,
@@ -47,6 +51,9 @@ pub struct Notes {
     /// Every funding that a dealer has signed, by order digest.
     fundings: BTreeMap<Digest, Vec<FundedQuote>>,
     unspent: BTreeMap<Nullifier, (Note, Opening)>,
+    /// Of the open obligations and sets. The ledger keeps them among its unspent notes.
+    obligation_ids: BTreeSet<Nullifier>,
+    obligations: Obligations,
     /// The nullifiers of all applied orders and payments, and of all notes that ever existed.
     used_nullifiers: BTreeSet<Nullifier>,
     pub trades: BTreeMap<Nullifier, AcceptedTrade>,
@@ -115,7 +122,8 @@ impl Notes {
     pub fn check_unspent(&self, height: u64, ledger_notes: &BTreeSet<Nullifier>) -> CheckResult {
         require!(
             P2,
-            self.unspent.keys().eq(ledger_notes),
+            self.unspent.keys().eq(ledger_notes.difference(&self.obligation_ids))
+                && self.obligation_ids.is_subset(ledger_notes),
             "the unspent notes at height {height} differ from the model's"
         );
         Ok(())
@@ -232,8 +240,13 @@ impl Notes {
         })
     }
 
-    /// Spends the inputs, creates the change, and puts the legs into escrow.
-    pub fn apply_trade(&mut self, header: &Header, effects: &TradeEffects, is_claim: bool) -> CheckResult {
+    /// Returns the trade of `effects`, if both parties have signed it.
+    fn open_trade(
+        &mut self,
+        header: &Header,
+        effects: &TradeEffects,
+        is_claim: bool,
+    ) -> CheckResult<AcceptedTrade> {
         let reference = effects.reference;
         let order_id = self.get_order_id(&reference.nullifier).to_owned();
         self.consume_nullifier(reference.nullifier)?;
@@ -258,6 +271,7 @@ impl Notes {
             prices: quote.terms.prices.clone(),
             cash: Vec::new(),
             has_fingerprint: effects.client.memo.0.starts_with(&order.terms.memo_key.salt),
+            is_netted: signed.is_netted,
             was_refunded: None,
             legs: effects.lines.clone(),
             openings: Vec::new(),
@@ -280,6 +294,28 @@ impl Notes {
             trade.cash.push(values.cash.value as u64);
             trade.openings.push((values.quantity, values.cash));
         }
+        Ok(trade)
+    }
+
+    /// Records the obligation, and moves nothing.
+    pub fn book_trade(&mut self, header: &Header, effects: &TradeEffects) -> CheckResult {
+        let (trade, nullifier) = (self.open_trade(header, effects, false)?, effects.reference.nullifier);
+        require!(
+            P10,
+            trade.is_netted,
+            "{} is booked, and was not signed as netted",
+            self.get_order_id(&nullifier)
+        );
+        self.add_obligation(effects)?;
+        self.trades.insert(nullifier, AcceptedTrade { was_refunded: Some(false), ..trade });
+        Ok(())
+    }
+
+    /// Spends the inputs, creates the change, and puts the legs into escrow.
+    pub fn apply_trade(&mut self, header: &Header, effects: &TradeEffects, is_claim: bool) -> CheckResult {
+        let (trade, reference) = (self.open_trade(header, effects, is_claim)?, effects.reference);
+        let order_id = self.get_order_id(&reference.nullifier).to_owned();
+        require!(P10, !trade.is_netted, "the netted order {order_id} has moved notes");
         for party in Party::ALL {
             let mut change =
                 self.spend_notes(&reference.get_account(party), &effects.get_party(party).spent_notes)?;

@@ -51,6 +51,7 @@ impl Oracle {
         dealer != LYING_DEALER
             && !self.workload.has_kill_switch(dealer, planned)
             && self.can_deliver(dealer, planned)
+            && self.can_book(dealer, planned)
     }
 
     fn check_failure(&self, planned: &PlannedOrder, failure: Failure) -> CheckResult<Counter> {
@@ -66,15 +67,19 @@ impl Oracle {
                     !self.is_reliable(dealer, planned) || self.can_lose_quote(dealer, planned, digest)
                 })
         });
+        let has_awaited_credit =
+            last_attempt.is_some_and(|attempt| self.has_waived_held_credit(planned, &attempt.digest));
         Ok(match failure {
             Failure::NoTrade if !is_tradable => Counter::UntradableOrders,
             Failure::QuoteTimeout
-                if !is_tradable && (planned.silent_dealer.is_some() || has_lying_dealer) =>
+                if !is_tradable
+                    && (planned.silent_dealer.is_some() || has_lying_dealer || has_awaited_credit) =>
             {
                 Counter::UntradableOrders
             }
             Failure::QuoteTimeout if is_disturbed => Counter::UnquotedOrders,
             Failure::Unfunded if !self.can_deliver(planned.client, planned) => Counter::UnfundedOrders,
+            Failure::CreditLimit if self.is_credit_exhausted(planned) => Counter::OrdersWithoutCredit,
             Failure::Cancelled if is_stopped => Counter::EndedOrders,
             Failure::Expired if self.can_expire(planned) => Counter::EndedOrders,
             _ => {
@@ -94,7 +99,7 @@ impl Oracle {
         let order_id = &planned.order.order_id;
         let is_rejected = matches!(status.stage, TradeStage::Rejected(_));
         let trade = (self.notes.trades.get(&status.nullifier))
-            .filter(|trade| trade.was_refunded == Some(is_rejected))
+            .filter(|trade| trade.was_refunded == Some(is_rejected) && trade.is_netted == status.is_netted())
             .ok_or((Promise::P1, format!("the ledger does not show {order_id} as {:?}", status.stage)))?;
         if is_rejected {
             return Ok(Counter::RejectedOrders);

@@ -33,7 +33,7 @@ pub type SharedCommittee = Rc<RefCell<Committee>>;
 
 impl Committee {
     fn verify_round(&mut self, round: Round, rng: &mut impl CryptoRng, recorder: &Recorder) -> Input {
-        let Round { is_dispute, is_required, mut items } = round;
+        let Round { kind, is_required, mut items } = round;
         let digests: Vec<_> = items.iter().map(|item| item.digest).collect();
         for item in items.iter().filter(|item| item.is_attested) {
             if !self.verification_results.get(&item.digest).is_some_and(Result::is_ok) {
@@ -44,7 +44,7 @@ impl Committee {
         }
         items.retain(|item| !self.verification_results.contains_key(&item.digest));
         if let Input::RoundVerified { results, .. } =
-            Job::VerifyRound(Round { is_dispute, is_required, items }).run(&DIRECTORY.configuration, rng)
+            Job::VerifyRound(Round { kind, is_required, items }).run(&DIRECTORY.configuration, rng)
         {
             for (digest, result) in results {
                 if let Err(reason) = &result {
@@ -56,6 +56,6 @@ impl Committee {
         }
         let results =
             digests.into_iter().map(|digest| (digest, self.verification_results[&digest].clone())).collect();
-        Input::RoundVerified { is_dispute, results }
+        Input::RoundVerified { kind, results }
     }
 }

@@ -149,7 +149,7 @@ impl SettlementNode {
             worker_count: 2,
             seed: startup.seed,
         };
-        let (replica, store) = recover_node(config, &committee.borrow().disks[index], &mut rng);
+        let (mut replica, store) = recover_node(config, &committee.borrow().disks[index], &mut rng);
         let mut heights = committee.borrow().disks.each_ref().map(Disk::get_certified_height);
         heights.sort_unstable_by(|left, right| right.cmp(left));
         let mut faulty_behavior = (plan.lying_nodes.contains(name)).then(|| {
@@ -163,6 +163,7 @@ impl SettlementNode {
         });
         let clock_offset_ms = rng.random_range(-MAX_CORRECT_CLOCK_OFFSET_MS..=MAX_CORRECT_CLOCK_OFFSET_MS)
             + faulty_behavior.as_mut().map_or(0, FaultyBehavior::select_clock_skew_ms);
+        replica.set_cpu_pressure(vireo_runtime::CpuPressure::from_percent(rng.random_range(0..=100)));
         Self {
             start_wall_time_ms: (START_WALL_TIME_MS + recorder.get_time_ms())
                 .saturating_add_signed(clock_offset_ms),

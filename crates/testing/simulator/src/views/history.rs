@@ -53,7 +53,7 @@ impl Auction {
                 limit_price: Some(limit_price),
             }],
             dealers: self.quotes.keys().map(|dealer| parse_literal(dealer)).collect(),
-            mode,
+            mode: mode.into(),
             path_count: 1,
             settlement_date: None,
             lifetime_ms: None,

@@ -1,4 +1,4 @@
-//! Tests "Who sees what" in `docs/promises.md`.
+//! Tests "Who sees what" in `docs/concepts/privacy.md`.
 //!
 //! Each test runs histories that differ only in what a party must not learn, under one seed, and expects equal views.
 //! Its control differs in one thing that the party may learn, and must give another view.

@@ -1,6 +1,7 @@
 //! The deposits, orders, quotes, payments and kill switches of one seed. Every amount has at least 40 significant
 //! bits, so that the privacy scanner does not find it by chance.
 
+mod netting;
 mod operations;
 mod orders;
 mod ranking;
@@ -16,6 +17,7 @@ use rand::{
 use vireo_protocol::Mode;
 
 pub use self::{
+    netting::FIRST_NETTED_SEED,
     operations::{Operation, PlannedOperation},
     orders::PlannedOrder,
     ranking::is_within_limits,
@@ -48,6 +50,8 @@ pub struct Workload {
     pub kill_switches: Vec<PlannedKillSwitch>,
     /// Each member's opening holding of the scarce asset.
     pub scarce_holdings: BTreeMap<&'static str, u64>,
+    /// The `max_open_value` that a member grants a counterparty.
+    pub credit_limits: BTreeMap<(&'static str, &'static str), u64>,
 }
 
 impl Workload {
@@ -77,6 +81,9 @@ impl Workload {
         let rng = &mut create_rng(seed, "funding");
         if rng.random_bool(0.4) {
             workload.add_sellout(rng);
+        }
+        if seed >= FIRST_NETTED_SEED {
+            workload.add_netted_orders(&mut create_rng(seed, "netting"), seed >= crate::FIRST_SETTLING_SEED);
         }
         for planned in workload.orders.values_mut() {
             planned.quote_lifetime_ms = rng
@@ -120,7 +127,7 @@ impl Workload {
             (planned.time_ms, planned.is_after_healing) = (time_ms, is_healed);
             if is_healed {
                 // A claim would prolong the run by a challenge window.
-                planned.order.mode = Mode::Proven;
+                planned.order.mode = Mode::Proven.into();
             }
             self.orders.insert(order_id, planned);
         }

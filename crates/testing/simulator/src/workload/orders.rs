@@ -47,7 +47,7 @@ impl PlannedOrder {
             reference: String::new(),
             lines,
             dealers: dealers.iter().map(|dealer| get_member(dealer).id.clone()).collect(),
-            mode: if rng.random_bool(0.6) { Mode::Optimistic } else { Mode::Proven },
+            mode: if rng.random_bool(0.6) { Mode::Optimistic.into() } else { Mode::Proven.into() },
             path_count: 1 + u8::from(rng.random_bool(0.2)),
             settlement_date: None,
             lifetime_ms: None,

@@ -6,13 +6,28 @@ use rand::{RngExt, rngs::ChaCha8Rng, seq::index};
 use vireo_market::Asset;
 use vireo_protocol::Side;
 
-use super::{GeneratorError, SETTLEMENT_DATE, listing::Listing, options::check_range};
+use super::{GeneratorError, SETTLEMENT_DATE, listing::Listing, netting::VALUE_DATE, options::check_range};
 use crate::{Holding, OrderLine};
 
 /// A holding exceeds its obligations by this share, as a divisor, before it is rounded up.
 const MARGIN_DIVISOR: u64 = 20;
 /// Holdings are multiples of this many major units.
 const HOLDING_INCREMENT: u64 = 1_000;
+
+/// A member's totals of one asset over its netted trades.
+#[derive(Clone, Copy, Default)]
+struct NettedTotals {
+    delivered: u64,
+    received: u64,
+}
+
+impl NettedTotals {
+    /// Returns the net need plus the margin's share of the other deliveries.
+    fn compute_holding(self) -> u64 {
+        let net_need = self.delivered.saturating_sub(self.received);
+        net_need + (self.delivered - net_need).div_ceil(MARGIN_DIVISOR)
+    }
+}
 
 pub(super) struct Funding<'a> {
     listings: &'a [Listing],
@@ -22,6 +37,8 @@ pub(super) struct Funding<'a> {
     listing_assets: Vec<(usize, usize)>,
     /// For each member, the total that it may deliver, by index in `assets`.
     obligations: Vec<BTreeMap<usize, u64>>,
+    /// By member index and index in `assets`.
+    netted_totals: BTreeMap<(u32, usize), NettedTotals>,
 }
 
 impl<'a> Funding<'a> {
@@ -40,7 +57,13 @@ impl<'a> Funding<'a> {
             )
         };
         let listing_assets = listings.iter().map(add_assets).collect();
-        Self { listings, assets, listing_assets, obligations: vec![BTreeMap::new(); member_count] }
+        Self {
+            listings,
+            assets,
+            listing_assets,
+            obligations: vec![BTreeMap::new(); member_count],
+            netted_totals: BTreeMap::new(),
+        }
     }
 
     /// Returns whether the member holds the listing's traded asset, or fewer than `max_asset_count` assets.
@@ -49,19 +72,40 @@ impl<'a> Funding<'a> {
         obligations.len() < max_asset_count || obligations.contains_key(&self.listing_assets[listing_index].0)
     }
 
-    /// Adds what the member delivers if it takes `side` of `line` at `price`.
-    pub fn add_obligation(&mut self, member_index: u32, side: Side, line: &OrderLine, price: u64) {
+    /// Returns the index of the asset and the amount that `side` of `line` delivers at `price`.
+    fn compute_delivery(
+        &self,
+        side: Side,
+        line: &OrderLine,
+        price: u64,
+        date: jiff::civil::Date,
+    ) -> (usize, u64) {
         let listing_index = line.instrument_index as usize;
         let (traded_index, cash_index) = self.listing_assets[listing_index];
-        let (asset_index, amount) = match side {
+        match side {
             Side::Sell => (traded_index, line.quantity),
             Side::Buy => {
                 let instrument = &self.listings[listing_index].instrument;
-                let cash = instrument.compute_cash(line.quantity, price, SETTLEMENT_DATE.into());
+                let cash = instrument.compute_cash(line.quantity, price, date.into());
                 (cash_index, cash.expect("generated quantities and prices are far below the limit"))
             }
-        };
+        }
+    }
+
+    /// Adds what the member delivers if it takes `side` of `line` at `price`.
+    pub fn add_obligation(&mut self, member_index: u32, side: Side, line: &OrderLine, price: u64) {
+        let (asset_index, amount) = self.compute_delivery(side, line, price, SETTLEMENT_DATE);
         *self.obligations[member_index as usize].entry(asset_index).or_default() += amount;
+    }
+
+    /// Adds both legs of a netted trade in which the member takes `side` of `line` at `price`.
+    pub fn add_netted_line(&mut self, member_index: u32, side: Side, line: &OrderLine, price: u64) {
+        let [(delivered_index, delivered), (received_index, received)] =
+            [side, vireo_market::invert_side(side)]
+                .map(|side| self.compute_delivery(side, line, price, VALUE_DATE));
+        self.netted_totals.entry((member_index, delivered_index)).or_default().delivered += delivered;
+        self.netted_totals.entry((member_index, received_index)).or_default().received += received;
+        self.obligations[member_index as usize].entry(delivered_index).or_default();
     }
 
     /// Returns the holdings, with random ones added until there are `min_count`.
@@ -88,7 +132,10 @@ impl<'a> Funding<'a> {
             for (&asset_index, &obligation) in obligations {
                 let (asset, minor_digits) = self.assets[asset_index].clone();
                 let increment = HOLDING_INCREMENT * 10u64.pow(minor_digits);
-                let amount = (obligation + obligation / MARGIN_DIVISOR).next_multiple_of(increment);
+                let netted_totals =
+                    self.netted_totals.get(&(member_index, asset_index)).copied().unwrap_or_default();
+                let amount = (obligation + obligation / MARGIN_DIVISOR).next_multiple_of(increment)
+                    + netted_totals.compute_holding();
                 holdings.push(Holding { member_index, asset, minor_digits, amount });
             }
         }

@@ -3,9 +3,11 @@
 //! Arrivals are a Poisson process with a fixed order count. Clients, dealers and instruments follow Zipf's law.
 //! Every order has one best quote, which is within its limit, and the opening holdings fund every order and every
 //! quote (with `tight_funding`, every best quote) at once. So every order of a generated workload is expected to settle.
+//! For its netted trades, a member holds only its net need plus 5% of its other deliveries.
 
 mod funding;
 mod listing;
+mod netting;
 mod options;
 mod order_flow;
 
@@ -46,9 +48,12 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Generat
         quote_timeout_ms: options.quote_timeout_ms,
         venue_bond_claims: None,
         use_default_lifetime: false,
+        use_all_venues: false,
+        sites: None,
         faults: Vec::new(),
         challenge_floods: Vec::new(),
         false_claims: Vec::new(),
+        rolls: netting::list_rolls(options),
     };
     let state_price = |listing: &Listing| {
         (
@@ -65,6 +70,7 @@ pub fn generate_workload(options: &GeneratorOptions) -> Result<Workload, Generat
         stated_prices,
         currency_values: [].into(),
         holdings,
+        credit_lines: netting::list_credit_lines(&orders),
         orders,
     };
     Ok(Workload { currency_values: workload.derive_reference_data().currency_values, ..workload })

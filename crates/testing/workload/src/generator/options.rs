@@ -32,6 +32,14 @@ pub struct GeneratorOptions {
     /// Share of orders that settle at once, with evidence
     #[arg(long, default_value_t = Self::DEFAULT.proven_fraction)]
     pub proven_fraction: f64,
+    /// Share of orders that are netted for T+1. Only `workload generate` has this option.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub netted_fraction: f64,
+    /// Only the orders before this time may be netted. Only `workload generate` has this option.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub netted_seconds: Option<u64>,
     /// Share of orders that are packages of 2 to 6 lines
     #[arg(long, default_value_t = Self::DEFAULT.package_fraction)]
     pub package_fraction: f64,
@@ -41,6 +49,12 @@ pub struct GeneratorOptions {
     /// Number of dealers that quote each order, if there are that many
     #[arg(long, default_value_t = Self::DEFAULT.quotes_per_order)]
     pub quotes_per_order: u32,
+    /// Share of orders that are wide requests
+    #[arg(long, default_value_t = Self::DEFAULT.wide_fraction)]
+    pub wide_fraction: f64,
+    /// Number of dealers that quote each wide request, if there are that many
+    #[arg(long, default_value_t = Self::DEFAULT.quotes_per_wide_order)]
+    pub quotes_per_wide_order: u32,
     /// Share of orders that the busiest dealer wins [default: as Zipf's law gives]
     #[arg(long)]
     pub top_dealer_share: Option<f64>,
@@ -93,9 +107,13 @@ impl GeneratorOptions {
         instruments: 5_000,
         seed: 1,
         proven_fraction: 0.05,
+        netted_fraction: 0.0,
+        netted_seconds: None,
         package_fraction: 0.02,
         dual_path_fraction: 0.01,
         quotes_per_order: 3,
+        wide_fraction: 0.0,
+        quotes_per_wide_order: 40,
         top_dealer_share: None,
         tight_funding: false,
         burst_factor: 1.0,
@@ -127,13 +145,17 @@ impl GeneratorOptions {
                 BUSIEST_PAIR_INDEX as u32 + 1..=MAX_INSTRUMENTS as u32,
             )?;
         }
-        check_range("dealers", self.dealers, 1..=MAX_MEMBERS as u32 - 1)?;
+        check_range("dealers", self.dealers, 1..=MAX_QUOTES_PER_ORDER as u32)?;
         check_range("clients", self.clients, 1..=MAX_MEMBERS as u32 - self.dealers)?;
         check_range("instruments", self.instruments, 1..=MAX_INSTRUMENTS as u32)?;
         check_range("proven_fraction", self.proven_fraction, 0.0..=1.0)?;
+        check_range("netted_fraction", self.netted_fraction, 0.0..=1.0)?;
+        check_range("netted_seconds", self.netted_seconds.unwrap_or(self.seconds), 1..=self.seconds)?;
         check_range("package_fraction", self.package_fraction, 0.0..=1.0)?;
         check_range("dual_path_fraction", self.dual_path_fraction, 0.0..=1.0)?;
         check_range("quotes_per_order", self.quotes_per_order, 1..=MAX_QUOTES_PER_ORDER as u32)?;
+        check_range("wide_fraction", self.wide_fraction, 0.0..=1.0)?;
+        check_range("quotes_per_wide_order", self.quotes_per_wide_order, 1..=MAX_QUOTES_PER_ORDER as u32)?;
         let min_share = if self.dealers == 1 { 1.0 } else { 0.0 };
         check_range("top_dealer_share", self.top_dealer_share.unwrap_or(1.0), min_share..=1.0)?;
         check_range("challenge_window_ms", self.challenge_window_ms, 1..=MAX_TIME_MS)?;

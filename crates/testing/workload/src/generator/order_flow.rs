@@ -12,6 +12,7 @@ use super::{
     GeneratorOptions,
     funding::Funding,
     listing::{BUSIEST_PAIR_INDEX, Listing},
+    netting::{NETTED_TERMS, compute_netted_end_ms},
 };
 use crate::{Order, OrderLine};
 
@@ -102,6 +103,7 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
             } else {
                 Mode::Optimistic
             },
+            netted: None,
             path_count: if self.rng.random_bool(self.options.dual_path_fraction) { 2 } else { 1 },
             lines: listing_indexes
                 .iter()
@@ -109,6 +111,11 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
                 .collect(),
             line_quotes: Vec::new(),
         };
+        // Without netted orders it draws no number, so that a seed keeps its workload.
+        if time_ms < compute_netted_end_ms(self.options) && self.rng.random_bool(self.options.netted_fraction)
+        {
+            (order.mode, order.netted) = (Mode::Proven, Some(NETTED_TERMS));
+        }
         self.add_quotes(&mut order);
         order
     }
@@ -139,7 +146,12 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
                     Side::Sell => (Side::Buy, *price - step),
                 };
                 *price = worse_price;
-                if quotes.is_empty() || !self.options.tight_funding {
+                if order.netted.is_some() {
+                    if quotes.is_empty() {
+                        self.funding.add_netted_line(order.client_index, line.side, line, *price);
+                        self.funding.add_netted_line(dealer_index as u32, dealer_side, line, *price);
+                    }
+                } else if quotes.is_empty() || !self.options.tight_funding {
                     self.funding.add_obligation(dealer_index as u32, dealer_side, line, *price);
                 }
             }
@@ -149,7 +161,9 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
             if self.rng.random_bool(LIMIT_FRACTION) {
                 line.limit_price = Some(quotes[self.rng.random_range(0..quotes.len())].1[line_index]);
             }
-            self.funding.add_obligation(order.client_index, line.side, line, prices[line_index]);
+            if order.netted.is_none() {
+                self.funding.add_obligation(order.client_index, line.side, line, prices[line_index]);
+            }
         }
         quotes.shuffle(self.rng);
         for (dealer_index, prices) in quotes {
@@ -169,7 +183,11 @@ impl<'a, 'b> OrderFlow<'a, 'b> {
                 dealer_indexes.remove(0);
             }
         }
-        self.dealers.extend_distinct(&mut dealer_indexes, self.options.quotes_per_order as usize, self.rng);
+        let GeneratorOptions { wide_fraction, quotes_per_wide_order, quotes_per_order, .. } = *self.options;
+        // Without wide requests it draws no number, so that a seed keeps its workload.
+        let is_wide = wide_fraction > 0.0 && self.rng.random_bool(wide_fraction);
+        let quote_count = if is_wide { quotes_per_wide_order } else { quotes_per_order };
+        self.dealers.extend_distinct(&mut dealer_indexes, quote_count as usize, self.rng);
         dealer_indexes
     }
 }

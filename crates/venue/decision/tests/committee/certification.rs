@@ -1,12 +1,14 @@
 //! Auctions without faults.
 
+use std::{cell::Cell, rc::Rc};
+
 use vireo_crypto::PublicKey;
 use vireo_decision::peer::PeerMessage;
 use vireo_market::{
-    Unmatched,
+    Unmatched, list_auction_points,
     messages::{ToMember, ToVenue},
 };
-use vireo_protocol::{Side, limits::MAX_PROVED_VALUES};
+use vireo_protocol::{Side, limits::MAX_PROVED_VALUES, wire::Envelope};
 use vireo_prover::{
     derive_trade,
     testing::{BOND_ID, FX_ID, create_decline, derive_test_key, derive_test_keys},
@@ -58,8 +60,22 @@ fn sync_a_batch_on_five_disks_before_it_is_certified() {
 }
 
 #[test]
-fn batch_a_steady_flow_of_orders() {
+fn certify_each_auction_of_a_steady_flow_at_once_without_cpu_pressure() {
     let mut fixture = Fixture::new(3);
+    for _ in 0..20 {
+        fixture.submit_bond_order(&[0, 0, 0]);
+        fixture.run_for(12);
+    }
+    fixture.wait_for_outcomes(50);
+
+    let max_latency_ms = fixture.orders.values().map(|order| order.latency_ms.unwrap()).max().unwrap();
+    assert!(max_latency_ms <= 45, "{max_latency_ms} ms");
+}
+
+#[test]
+fn batch_a_steady_flow_of_orders_under_cpu_pressure() {
+    let mut fixture = Fixture::new(3);
+    fixture.simulation.conditions.cpu_pressure = vireo_runtime::CpuPressure::from_percent(50);
     for _ in 0..100 {
         fixture.submit_bond_order(PROMPT_DEALERS);
         fixture.run_for(4);
@@ -69,6 +85,36 @@ fn batch_a_steady_flow_of_orders() {
     fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
     assert!(fixture.certified_batches.len() <= 10, "{} batches", fixture.certified_batches.len());
     assert_eq!(fixture.certified_batches.iter().map(|batch| batch.decisions.len()).sum::<usize>(), 100);
+}
+
+#[test]
+fn propose_a_large_batch_with_hints_and_certify_it_whatever_they_are() {
+    for tamper_hints in [|_| {}, |hints| hints.reverse(), |hints| hints.truncate(7)] as [fn(&mut Vec<_>); 3] {
+        let mut fixture = Fixture::new(3);
+        fixture.simulation.conditions.cpu_pressure = vireo_runtime::CpuPressure::MAX;
+        let hinted_count = Rc::new(Cell::new(0));
+        let counter = hinted_count.clone();
+        fixture.set_tamper(move |_, envelope| {
+            if let Ok(PeerMessage::Proposal(mut proposal)) = envelope.decode()
+                && !proposal.hints.is_empty()
+            {
+                let points = list_auction_points(proposal.auctions.iter().map(|auction| &**auction));
+                assert_eq!((proposal.is_verified, &proposal.hints), (true, &points.compute_hints()));
+                counter.set(counter.get() + 1);
+                tamper_hints(&mut proposal.hints);
+                *envelope = Envelope::new(envelope.peer, &PeerMessage::Proposal(proposal));
+            }
+            true
+        });
+        for _ in 0..60 {
+            fixture.submit_bond_order(PROMPT_DEALERS);
+            fixture.run_for(2);
+        }
+        fixture.wait_for_outcomes(400);
+
+        fixture.orders.keys().for_each(|order_digest| fixture.assert_best_quote_won(*order_digest));
+        assert!(hinted_count.get() >= 4 && fixture.list_rejections().is_empty());
+    }
 }
 
 #[test]
@@ -192,4 +238,20 @@ fn hide_a_match_from_a_losing_dealer_that_fetches_by_order_digest() {
     let messages = fixture.simulation.take_messages(gateway).into_iter();
     let answers: Vec<ToMember> = messages.map(|envelope| envelope.decode().unwrap()).collect();
     assert_eq!(answers, vec![ToMember::Unsigned { claims: vec![nullifier] }; 7]);
+}
+
+#[test]
+fn ask_no_further_signer_for_a_slow_batch_on_a_saturated_machine() {
+    for (pressure_percent, expected_count) in [(50, 6), (100, 4)] {
+        let mut fixture = Fixture::new(3);
+        fixture.simulation.conditions.cpu_pressure =
+            vireo_runtime::CpuPressure::from_percent(pressure_percent);
+        fixture.simulation.conditions.sync_delay_ms = 300..=300;
+        fixture.submit_bond_order(PROMPT_DEALERS);
+        fixture.wait_for_outcomes(1_000);
+
+        let proposal_count =
+            fixture.count_peer_messages(|message| matches!(message, PeerMessage::Proposal(_)));
+        assert_eq!(proposal_count, expected_count);
+    }
 }

@@ -483,7 +483,7 @@ impl Fixture {
         let index =
             self.members.iter().position(|handle| handle.key == member).expect("the sender is a member");
         match message {
-            ToMember::Acknowledgement { round, credit, silent_dealers } => {
+            ToMember::Acknowledgement { round, credit, silent_dealers, .. } => {
                 self.silent_dealers.extend(silent_dealers.map(|dealers| (index, dealers)));
                 _ = self.link.handle_acknowledgement(now_ms, index, round, credit)
             }

@@ -1,9 +1,12 @@
 //! A gateway replaces a leader that is slow or withholds outcomes, at a cost that does not grow with its backlog.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc};
 
+use vireo_crypto::Digest;
+use vireo_decision::peer::{PeerMessage, Proposal};
 use vireo_market::messages::{ToMember, ToVenue};
-use vireo_protocol::wire::Envelope;
+use vireo_protocol::wire::{Envelope, Outbox};
+use vireo_rounds::VenueLink;
 
 use crate::fixture::*;
 
@@ -39,12 +42,12 @@ fn replace_a_leader_that_answers_only_polls() {
                 poll_round = round;
                 true
             }
-            (_, Ok(ToMember::Acknowledgement { round, silent_dealers, .. }))
+            (_, Ok(ToMember::Acknowledgement { round, load, silent_dealers, .. }))
                 if *sender == get_member_key(0) =>
             {
                 *envelope = Envelope::new(
                     envelope.peer,
-                    &ToMember::Acknowledgement { round, credit, silent_dealers },
+                    &ToMember::Acknowledgement { round, credit, load, silent_dealers },
                 );
                 round == poll_round
             }
@@ -106,4 +109,82 @@ fn repeat_no_more_orders_for_a_large_backlog_than_for_a_small_one() {
     });
 
     assert!(repeat_counts[0] > 0 && repeat_counts[0] == repeat_counts[1], "{repeat_counts:?}");
+}
+
+#[test]
+fn propose_an_auction_that_a_backup_runs_too_apart_from_the_others() {
+    let mut fixture = Fixture::new(5);
+    let order_digests = [(); 20].map(|()| fixture.submit_bond_order(&[300; 3]));
+    fixture.run_for(100);
+    fixture.send_poll(order_digests[10], 1);
+
+    fixture.wait_for_outcomes(1_000);
+
+    let polled_order = &fixture.orders[&order_digests[10]].auction.order;
+    let batch_lengths =
+        Vec::from_iter(fixture.list_peer_messages().iter().filter_map(|(.., message)| match message {
+            PeerMessage::Proposal(Proposal { auctions, .. }) => {
+                auctions.iter().any(|auction| auction.order == *polled_order).then_some(auctions.len())
+            }
+            _ => None,
+        }));
+    assert_eq!(batch_lengths.iter().max(), Some(&1));
+    assert!(fixture.certified_batches.iter().any(|batch| batch.auctions.len() > 1));
+}
+
+/// Advances `link` from `start_ms` until `condition` holds, and returns that time.
+fn advance_link_until(link: &mut VenueLink, start_ms: u64, condition: impl Fn(&VenueLink) -> bool) -> u64 {
+    let members = std::array::from_fn(get_member_key);
+    let is_reached = |now_ms: &u64| {
+        link.advance(*now_ms, &members, 1_000, &mut Outbox::default());
+        condition(link)
+    };
+    (start_ms..10_000).find(is_reached).expect("the condition holds within 10 s")
+}
+
+/// Returns a link whose first leader has got the orders `[0; 32]`, `[1; 32]` and so on at time 0, and is suspended.
+fn create_link_with_suspended_leader(order: &Arc<vireo_market::Order>, order_count: u8) -> VenueLink {
+    let mut link = VenueLink::new(0);
+    (0..order_count).for_each(|index| link.submit_order(Digest([index; 32]), order));
+    advance_link_until(&mut link, 0, |_| true);
+    link.handle_acknowledgement(1, 0, 1, 100);
+    link.suspend_member_for(1, 0, 60_000);
+    link
+}
+
+#[test]
+fn move_the_orders_of_a_suspended_leader_later_while_it_reports_matches() {
+    let order = Arc::new(Fixture::new(6).create_auction().order);
+    let find_move_ms = |match_count: u8| {
+        let mut link = create_link_with_suspended_leader(&order, 20);
+        let has_moved = |link: &VenueLink| link.get_coordinator(&Digest([19; 32])) == Some(1);
+        for index in 0..match_count {
+            let now_ms = 500 * u64::from(index + 1);
+            advance_link_until(&mut link, now_ms, |_| true);
+            if has_moved(&link) {
+                return now_ms;
+            }
+            link.record_match(now_ms, 0, &Digest([index; 32]), Digest([0; 32]), 60_000);
+        }
+        advance_link_until(&mut link, 500 * u64::from(match_count), has_moved)
+    };
+
+    let [silent_ms, stopping_ms, matching_ms] = [0, 3, 15].map(find_move_ms);
+
+    assert!((1_400..2_000).contains(&silent_ms), "silent_ms {silent_ms}");
+    assert!((2_500..3_000).contains(&stopping_ms), "stopping_ms {stopping_ms}");
+    assert!((3_400..=4_500).contains(&matching_ms), "matching_ms {matching_ms}");
+}
+
+#[test]
+fn suspend_no_leader_for_the_match_of_a_member_that_had_the_order_before_it() {
+    let (order, order_digest) = (Arc::new(Fixture::new(7).create_auction().order), Digest([0; 32]));
+    for (member, expected_leader) in [(0, 1), (2, 2)] {
+        let mut link = create_link_with_suspended_leader(&order, 1);
+        let poll_ms = advance_link_until(&mut link, 2, |link| link.is_assigned(&order_digest, 2));
+
+        link.record_match(poll_ms + 1, member, &order_digest, Digest([0; 32]), 0);
+
+        assert_eq!(link.get_leader(), expected_leader, "member {member}");
+    }
 }

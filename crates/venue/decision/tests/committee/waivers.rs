@@ -3,7 +3,9 @@
 use vireo_market::{
     CANCELLATION_MASK,
     messages::{Heartbeat, OrderRefusal, ToVenue},
-    timing::{MAX_WAIT_MS, REPORT_DELAY_MS, SILENCE_GRACE_MS},
+    timing::{
+        HEARTBEAT_INTERVAL_MS, IDLE_HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS, REPORT_DELAY_MS, SILENCE_GRACE_MS,
+    },
 };
 use vireo_prover::testing::{DEALER_COUNT, derive_test_key};
 
@@ -13,13 +15,18 @@ fn send_waiver(fixture: &mut Fixture, waiver: vireo_market::Waiver) {
     fixture.send(get_gateway_key("client-0"), 0, &ToVenue::Waivers(vec![waiver]));
 }
 
-fn get_dealer_mask(fixture: &Fixture, order_digest: vireo_crypto::Digest, dealer: &str) -> u64 {
+fn get_dealer_mask(
+    fixture: &Fixture,
+    order_digest: vireo_crypto::Digest,
+    dealer: &str,
+) -> vireo_market::DealerMask {
     fixture.orders[&order_digest].auction.order.terms.get_dealer_mask(&derive_test_key(dealer))
 }
 
 /// Runs for `duration_s` with heartbeats from every dealer's gateway, in which `absent_dealer` is listed as absent.
 fn send_heartbeats(fixture: &mut Fixture, duration_s: u64, absent_dealer: Option<&str>) {
-    let heartbeat = Heartbeat { absent_dealers: Vec::from_iter(absent_dealer.map(derive_test_key)) };
+    let heartbeat =
+        Heartbeat { absent_dealers: Vec::from_iter(absent_dealer.map(derive_test_key)), is_idle: false };
     for _ in 0..duration_s {
         for (dealer, member) in
             (0..DEALER_COUNT).flat_map(|dealer| (0..7).map(move |member| (dealer, member)))
@@ -167,5 +174,19 @@ fn apply_no_waiver_to_a_dealer_that_funds_its_award_in_time() {
         fixture.wait_for_outcomes(1_000);
 
         fixture.assert_best_quote_won(order_digest);
+    }
+}
+
+#[test]
+fn count_the_silence_after_an_idle_heartbeat_from_when_the_next_is_due() {
+    for (is_idle, interval_ms) in [(false, HEARTBEAT_INTERVAL_MS), (true, IDLE_HEARTBEAT_INTERVAL_MS)] {
+        let (mut fixture, heartbeat) = (Fixture::new(2), Heartbeat { absent_dealers: Vec::new(), is_idle });
+        (0..DEALER_COUNT)
+            .for_each(|dealer| fixture.send(get_gateway_key(&format!("dealer-{dealer}")), 0, &heartbeat));
+
+        fixture.run_for(interval_ms + MAX_WAIT_MS - 100);
+        assert_eq!(count_silent_dealers(&mut fixture)[0], 0);
+        fixture.run_for(200);
+        assert_eq!(count_silent_dealers(&mut fixture)[0], DEALER_COUNT);
     }
 }

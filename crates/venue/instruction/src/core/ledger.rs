@@ -53,6 +53,11 @@ impl InstructionCore {
                         tracing::warn!(%digest, ?outcome, "the ledger did not store a submission");
                     }
                 }
+                LedgerUpdate::Read { request_id, result: Ok(VerifiedRead::State { values, .. }) }
+                    if values.is_empty() =>
+                {
+                    self.header_read_id.take_if(|read_id| *read_id == request_id);
+                }
                 LedgerUpdate::Read { result: Ok(VerifiedRead::State { header, values }), .. } => {
                     self.next_state_read_ms = Some(now_ms + STATE_READ_INTERVAL_MS);
                     self.handle_state(&header, &values);
@@ -69,7 +74,7 @@ impl InstructionCore {
         {
             let latency_ms =
                 self.get_time(now_ms).ledger_ms.saturating_sub(entry.get_start_time(term).ledger_ms);
-            self.history.record_execution(now_ms, term.leader, latency_ms);
+            self.history.record_execution(now_ms, term.leader, latency_ms, self.liveness.get_round_trip_ms());
         }
     }
 

@@ -37,7 +37,7 @@ use crate::{
 };
 
 /// A timer that fires this late means that the process was paused, and that its view is stale. The member then
-/// reads its inputs for as long again before it proves, defends or votes.
+/// reads its inputs for as long again before it defends or votes, and usually before it proves.
 const STALL_MS: u64 = 400;
 /// What one venue node may send, in bytes. Further messages are dropped undecoded.
 const PEER_BUDGET: Budget = Budget { capacity: 128 << 20, period_ms: 1_000 };
@@ -94,6 +94,8 @@ pub struct InstructionCore {
     next_deadline_ms: Option<u64>,
     /// The end of the delay that follows a stall.
     resume_ms: Option<u64>,
+    /// The unanswered read of the latest header that followed a stall.
+    header_read_id: Option<u64>,
 }
 
 impl InstructionCore {
@@ -136,6 +138,7 @@ impl InstructionCore {
             group_key: venue.instruction_key,
             next_deadline_ms: None,
             resume_ms: None,
+            header_read_id: None,
             configuration,
             venue_id,
             venue,
@@ -239,14 +242,29 @@ impl InstructionCore {
         self.backlog.refresh_batch(now_ms, self.get_certified_time_ms(), &self.configuration, key);
     }
 
-    fn detect_stall(&mut self, now_ms: u64) {
+    fn detect_stall(&mut self, now_ms: u64, outbox: &mut Outbox) {
         if self.next_deadline_ms.is_some_and(|deadline_ms| now_ms >= deadline_ms + STALL_MS) {
             self.liveness.restart_timeouts();
             self.liveness.request_probe();
             // A second stall does not extend the delay, so that a starved process still makes progress.
-            self.resume_ms.get_or_insert(now_ms + STALL_MS);
+            if self.resume_ms.is_none() {
+                self.resume_ms = Some(now_ms + STALL_MS);
+                self.header_read_id = Some(self.client.read_latest_header(now_ms, outbox));
+            }
         }
         self.resume_ms.take_if(|resume_ms| now_ms >= *resume_ms);
+    }
+
+    /// A leader need not wait out the delay after a stall once all peers' votes show that its term has continued,
+    /// since no other member has then proved its batches. The delay would cost the quotes that expire in it.
+    /// It also needs the latest header, or it would prove the trades that have expired during the stall.
+    fn can_prove(&self) -> bool {
+        let Some(resume_ms) = self.resume_ms else { return true };
+        let detection_ms = resume_ms - STALL_MS;
+        self.election.is_leader()
+            && self.header_read_id.is_none()
+            && self.election.get_term().started.now_ms + STALL_MS <= detection_ms
+            && self.liveness.have_all_answered(detection_ms)
     }
 }
 
@@ -279,7 +297,7 @@ impl Core for InstructionCore {
     }
 
     fn advance(&mut self, now_ms: u64, effects: &mut Effects<Completion>) {
-        self.detect_stall(now_ms);
+        self.detect_stall(now_ms, &mut effects.outbox);
         self.advance_ledger(now_ms, &mut effects.outbox);
         self.backlog.remove_closed_batches(now_ms);
         let mut deadlines = Vec::new();
@@ -293,7 +311,7 @@ impl Core for InstructionCore {
             }
             deadlines.push(self.defender.get_next_deadline_ms());
         }
-        if is_active && self.resume_ms.is_none() {
+        if is_active && self.can_prove() {
             self.advance_proving(now_ms, effects);
             self.fetch_bodies(now_ms, &mut effects.outbox);
             let handover_ms = Some(self.get_handover_end_ms()).filter(|end_ms| now_ms < *end_ms);

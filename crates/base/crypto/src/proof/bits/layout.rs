@@ -76,6 +76,11 @@ impl Layout {
         self.get_factor_count() + self.get_bit_count()
     }
 
+    /// Returns the number of scalars that follow the points of a part with `row_count` rows.
+    pub fn get_response_count(self, row_count: usize) -> usize {
+        self.get_column_count() + row_count + EQUATION_COUNT
+    }
+
     /// Returns the size of a proof in bytes. An empty relation has no part, and so an empty proof.
     pub fn get_proof_size(self) -> usize {
         let part_element_count = FIXED_POINT_COUNT + self.get_column_count() + EQUATION_COUNT;

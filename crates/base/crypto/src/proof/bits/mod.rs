@@ -1,4 +1,4 @@
-//! The `bits` scheme. `docs/proofs.md` specifies it and argues its soundness. It is unaudited.
+//! The `bits` scheme. `docs/reference/proofs.md` specifies it and argues its soundness. It is unaudited.
 //!
 //! The prover commits to rows of bits `b_k`, which are the values of a polynomial `b(X)` at the nodes `0..K`. The
 //! constraints `Q` hold on every row exactly if `Q(b(X))` is a multiple of `Z(X) = Π(X − k)`. The prover commits to
@@ -15,4 +15,4 @@ mod transcript;
 mod verifier;
 
 pub(super) use self::prover::prove;
-pub(super) use self::verifier::Verifier;
+pub(super) use self::verifier::{Verifier, list_points};

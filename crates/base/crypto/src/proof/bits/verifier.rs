@@ -12,7 +12,7 @@ use crate::field::{FieldElement, WideSum};
 use crate::group::{Integer, generate_weight, is_zero_combination};
 use crate::proof::encoding::ProofReader;
 use crate::proof::{Product, Proof, ProofError, Relation};
-use crate::{Commitment, Digest, Point, decompress_all};
+use crate::{Commitment, DecodingHint, Digest, Point, decompress_with_hints};
 
 /// The random weight of one equation, as two little-endian words.
 pub type EquationWeight = [u64; 2];
@@ -23,6 +23,17 @@ pub fn generate_equation_weights(rng: &mut impl CryptoRng) -> [EquationWeight; E
         let [low, high, ..] = generate_weight(rng);
         [low, high]
     })
+}
+
+/// Returns the points of `proof` in the order in which [`Verifier::add`] decodes them.
+pub fn list_points<T>(relation: &Relation<T>, proof: &Proof) -> Result<Vec<Commitment>, ProofError> {
+    let layout = Layout::new(relation);
+    let (mut reader, mut points) = (ProofReader::new(proof, layout.get_proof_size())?, Vec::new());
+    for rows in layout.iterate_parts() {
+        points.extend(reader.read_elements(rows.len() + FIXED_POINT_COUNT)?.iter().copied().map(Commitment));
+        reader.read_elements(layout.get_response_count(rows.len()))?;
+    }
+    Ok(points)
 }
 
 struct QueuedPart {
@@ -54,12 +65,14 @@ impl Verifier {
         context: &Digest,
         relation: &Relation<Point>,
         proof: &Proof,
+        hints: &[DecodingHint],
     ) -> Result<(), ProofError> {
         self.add_with(
             Layout::new(relation),
             Transcript::new(&relation.hash_statement(context)),
             relation,
             proof,
+            hints,
         )
     }
 
@@ -69,6 +82,7 @@ impl Verifier {
         mut challenger: impl Challenger,
         relation: &Relation<Point>,
         proof: &Proof,
+        hints: &[DecodingHint],
     ) -> Result<(), ProofError> {
         let mut reader = ProofReader::new(proof, layout.get_proof_size())?;
         let (mut encodings, mut parts) = (Vec::new(), Vec::with_capacity(layout.part_count));
@@ -76,7 +90,7 @@ impl Verifier {
             let (row_count, offset) = (rows.len(), encodings.len());
             encodings
                 .extend(reader.read_elements(row_count + FIXED_POINT_COUNT)?.iter().copied().map(Commitment));
-            let responses = reader.read_responses(layout.get_column_count() + row_count + EQUATION_COUNT)?;
+            let responses = reader.read_responses(layout.get_response_count(row_count))?;
             let (row_points, other_points) = encodings[offset..].split_at(row_count);
             let (quotient_point, mask_points) = other_points.split_at(1);
             let weights = challenger.derive_weights(layout, row_points);
@@ -85,7 +99,7 @@ impl Verifier {
             let evaluation = evaluate_constraints(layout, &weights, &folding, x, &responses);
             parts.push(QueuedPart { rows, folding, x, evaluation, responses });
         }
-        let points = decompress_all(&encodings).map_err(|_| ProofError::InvalidEncoding)?;
+        let points = decompress_with_hints(&encodings, hints).map_err(|_| ProofError::InvalidEncoding)?;
         self.points.extend(relation.values.iter().chain(&points));
         self.proofs.push(QueuedProof { layout, products: relation.products.clone(), parts });
         Ok(())

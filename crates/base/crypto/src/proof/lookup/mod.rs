@@ -1,4 +1,4 @@
-//! The `lookup` scheme. `docs/proofs.md` specifies it and argues its soundness. It is unaudited.
+//! The `lookup` scheme. `docs/reference/proofs.md` specifies it and argues its soundness. It is unaudited.
 //!
 //! The prover commits to the digits `d` of all values, their multiplicities `m`, the reciprocals
 //! `r = 1/(α + d)` and a mask `s`, and reveals only `z = d + x·r + x²·m + x³·s`. From `z` the verifier evaluates

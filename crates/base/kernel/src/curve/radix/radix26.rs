@@ -10,6 +10,11 @@ use crate::curve::simd::Arithmetic;
 pub(in crate::curve) trait Multiplier32: Arithmetic {
     /// Multiplies bits 0 to 31 of `left` and of `right`.
     fn multiply_low_halves(self, left: Self::Vector, right: Self::Vector) -> Self::Vector;
+    /// Subtracts `terms` from `sum`. Both are sums of products of limbs, and `sum` has every product of `terms`.
+    #[inline(always)]
+    fn remove_terms(self, sum: Self::Vector, terms: Self::Vector) -> Self::Vector {
+        self.subtract(sum, terms)
+    }
     /// Compiles `operation` as a function of its own. Two operands do not fit in registers, so inlining gains nothing.
     fn run_out_of_line<T>(self, operation: impl FnOnce() -> T) -> T;
 }
@@ -52,22 +57,54 @@ fn multiply_limbs_by_19<A: Multiplier32, const COUNT: usize>(
     products
 }
 
+/// Returns the limbs whose indexes have `parity`, or else the sum of each pair. Each part is in radix `2^51`.
+#[inline(always)]
+fn read_part<A: Multiplier32>(simd: A, limbs: &Limbs<A>, parity: Option<usize>) -> [A::Vector; 5] {
+    let mut part = [simd.splat(0); 5];
+    unroll!(index < 5, {
+        part[index] = match parity {
+            Some(parity) => limbs[2 * index + parity],
+            None => simd.add(limbs[2 * index], limbs[2 * index + 1]),
+        };
+    });
+    part
+}
+
+/// Returns the columns of the product of two parts in radix `2^51`.
+#[inline(always)]
+fn multiply_parts<A: Multiplier32>(
+    simd: A,
+    [left, right]: [&Limbs<A>; 2],
+    parity: Option<usize>,
+) -> [A::Vector; 5] {
+    let (left, right) = (read_part(simd, left, parity), read_part(simd, right, parity));
+    let wrapped = multiply_limbs_by_19::<A, 4>(simd, &[right[1], right[2], right[3], right[4]]);
+    let (wrapped, mut columns) = (black_box(&wrapped), [simd.splat(0); 5]);
+    unroll!(column < 5, {
+        unroll!(i < 5, {
+            let factor = if i > column { wrapped[(4 + column - i) % 4] } else { right[(5 + column - i) % 5] };
+            columns[column] = simd.add(columns[column], simd.multiply_low_halves(left[i], factor));
+        });
+    });
+    columns
+}
+
+/// Karatsuba's method on the even and the odd limbs, with 75 products instead of 100.
 #[inline(always)]
 fn multiply_limbs<A: Multiplier32>(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
-    let (left, wrapped) = (*left, multiply_limbs_by_19(simd, right));
+    // One product fills the registers, so each goes to memory before the next one reads its factors.
+    let even = multiply_parts(simd, [left, right], Some(0));
+    let (even, left, right) = black_box((&even, left, right));
+    let odd = multiply_parts(simd, [left, right], Some(1));
+    let (odd, left, right) = black_box((&odd, left, right));
+    let sums = multiply_parts(simd, [left, right], None);
     reduce_columns(
         simd,
         #[inline(always)]
-        |column| {
-            // `left` stays in registers only if each column reads the other factors from memory.
-            let (right, wrapped) = black_box((right, &wrapped));
-            let mut sums_by_parity = [simd.splat(0); 2];
-            unroll!(i < 10, {
-                let factor = (if i > column { wrapped } else { right })[(10 + column - i) % 10];
-                let product = simd.multiply_low_halves(left[i], factor);
-                sums_by_parity[i % 2] = simd.add(sums_by_parity[i % 2], product);
-            });
-            simd.add(sums_by_parity[0], simd.shift_left(sums_by_parity[1], 1 - column % 2))
+        |column| match (column / 2, column % 2) {
+            (0, 0) => simd.add(even[0], simd.shift_left(simd.multiply_by_19(odd[4]), 1)),
+            (index, 0) => simd.add(even[index], simd.shift_left(odd[index - 1], 1)),
+            (index, _) => simd.remove_terms(sums[index], simd.add(even[index], odd[index])),
         },
     )
 }
@@ -134,6 +171,17 @@ impl<A: Multiplier32> Radix<A> for Radix26 {
         negated
     }
 
+    /// Carries out of the even limbs that a product can wrap, since 19 times the sum of a pair must fit in 32 bits.
+    #[inline(always)]
+    fn subtract(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
+        let mut limbs = Self::add(simd, left, &Self::negate(simd, right));
+        for index in [2, 4, 6, 8] {
+            limbs[index + 1] = simd.add(limbs[index + 1], simd.shift_right(limbs[index], 26));
+            limbs[index] = simd.keep_low_bits(limbs[index], 26);
+        }
+        limbs
+    }
+
     #[inline(always)]
     fn carry(simd: A, limbs: &Limbs<A>) -> Limbs<A> {
         reduce_columns(
@@ -145,9 +193,10 @@ impl<A: Multiplier32> Radix<A> for Radix26 {
 
     #[inline(always)]
     fn multiply(simd: A, left: &Limbs<A>, right: &Limbs<A>) -> Limbs<A> {
-        let mut product = [simd.splat(0); 10];
-        Self::assign_product(simd, &mut product, left, right);
-        product
+        simd.run_out_of_line(
+            #[inline(always)]
+            move || multiply_limbs(simd, left, right),
+        )
     }
 
     #[inline(always)]

@@ -69,6 +69,11 @@ impl Multiplier32 for Intervals {
         Interval(0, compute_max_product(left, right, 32) as u64)
     }
 
+    /// The remaining products grow with every limb, so they are greatest where both operands are.
+    fn remove_terms(self, sum: Interval, terms: Interval) -> Interval {
+        Interval(0, sum.1.strict_sub(terms.1))
+    }
+
     fn run_out_of_line<T>(self, operation: impl FnOnce() -> T) -> T {
         operation()
     }
@@ -83,26 +88,34 @@ fn join_bounds<R: Radix<Intervals>>(bounds: &[R::Limbs]) -> R::Limbs {
     joined
 }
 
-/// Checks by induction that no sequence of the operations that [`Element`] admits can overflow. Returns loose bounds.
+/// Checks by induction that no sequence of the operations that [`Element`] admits can overflow. Returns the bounds of
+/// a sum.
 fn check_limb_bounds<R: Radix<Intervals>>() -> R::Limbs {
     let (simd, tight) = (Intervals, &R::load(Intervals, &[Interval(0, MAX_STORED_WORD); 5]));
     assert!(R::store(simd, tight).iter().all(|word| word.1 <= MAX_STORED_WORD));
-    let loose = &join_bounds::<R>(&[
-        *tight,
-        R::add(simd, tight, tight),
-        R::subtract(simd, tight, tight),
-        R::negate(simd, tight),
-    ]);
-    let summand = &join_bounds::<R>(&[
-        *tight,
-        R::multiply_uncarried(simd, loose, loose),
-        R::square_uncarried(simd, loose),
-    ]);
-    let sums = [*loose, R::add(simd, summand, summand), R::subtract(simd, summand, summand)];
-    assert_eq!(join_bounds::<R>(&sums).as_ref(), loose.as_ref());
-    let results = [*tight, R::carry(simd, loose), R::multiply(simd, loose, loose), R::square(simd, loose)];
+    // All limbs of a lane come from one operation, so each kind of loose element has its own bounds.
+    let list_loose_bounds = |summand: &R::Limbs| {
+        [*tight, R::negate(simd, tight), R::add(simd, summand, summand), R::subtract(simd, summand, summand)]
+    };
+    let list_summand_bounds = |loose: &[R::Limbs]| {
+        let mut summands = vec![*tight];
+        for left in loose {
+            summands.extend(loose.iter().map(|right| R::multiply_uncarried(simd, left, right)));
+            summands.push(R::square_uncarried(simd, left));
+        }
+        join_bounds::<R>(&summands)
+    };
+    let first_summand = list_summand_bounds(&list_loose_bounds(tight));
+    let summand = list_summand_bounds(&list_loose_bounds(&first_summand));
+    let loose = list_loose_bounds(&summand);
+    assert_eq!(list_summand_bounds(&loose).as_ref(), summand.as_ref());
+    let mut results = vec![*tight];
+    for left in &loose {
+        results.extend(loose.iter().map(|right| R::multiply(simd, left, right)));
+        results.extend([R::carry(simd, left), R::square(simd, left)]);
+    }
     assert_eq!(join_bounds::<R>(&results).as_ref(), tight.as_ref());
-    *loose
+    loose[2]
 }
 
 #[test]

@@ -42,8 +42,8 @@ const MIN_EXCESS_MATCHES: usize = 8;
 /// With this many orders that have waited a period for notes, an account's notes are a full stage.
 const MAX_LATE_NOTE_WAITERS: usize = 256;
 /// Without a new block for this long, no attempt starts: it would hold dealers' notes without settling.
-const STALL_TIMEOUT_MS: u64 = 3_000;
-/// Only credits hide an overload of the ledger, so it is assumed for no longer than this after orders last needed them.
+pub(super) const STALL_TIMEOUT_MS: u64 = 3_000;
+/// Only credits hide an overload, so it is assumed for no longer than this after its last sign or their last use.
 const UNMETERED_OVERLOAD_MS: u64 = 5_000;
 /// Credits also return with time alone.
 const CREDIT_POLL_INTERVAL_MS: u64 = 20;
@@ -77,6 +77,8 @@ pub(super) struct Admission {
     height: u64,
     /// When `height` arrived.
     block_ms: Option<u64>,
+    /// When a block last ended a stall.
+    pub stall_end_ms: u64,
     /// How much longer than usual a slow committee takes for each block. It at most doubles [`STALL_TIMEOUT_MS`].
     pub excess_interval_ms: u64,
 }
@@ -174,7 +176,12 @@ impl Admission {
     }
 
     pub fn is_ledger_overloaded(&self, now_ms: u64) -> bool {
-        now_ms < self.ledger_overloaded_until_ms.min(self.metered_until_ms + UNMETERED_OVERLOAD_MS)
+        self.was_ledger_overloaded(now_ms) && self.may_hide_overload(now_ms, 0)
+    }
+
+    /// Returns whether an overload that last showed at `overload_ms` may still last.
+    pub fn may_hide_overload(&self, now_ms: u64, overload_ms: u64) -> bool {
+        now_ms < overload_ms.max(self.metered_until_ms) + UNMETERED_OVERLOAD_MS
     }
 
     pub fn is_stalled(&self, now_ms: u64) -> bool {
@@ -208,6 +215,9 @@ impl Admission {
             self.require_credits(now_ms);
         }
         if height > self.height {
+            if self.is_stalled(now_ms) {
+                self.stall_end_ms = now_ms;
+            }
             (self.height, self.block_ms) = (height, Some(now_ms));
         }
     }

@@ -121,6 +121,21 @@ fn keep_the_best_quote_through_the_longest_pause_at_any_time_between_two_heartbe
 }
 
 #[test]
+fn keep_the_best_quote_through_successive_pauses_under_a_quote_timeout_of_two_seconds() {
+    let mut fixture = Fixture::with_quote_timeout(2, 2_000).fund_members();
+    for pause_ms in [1_000, 4_000, 2_000 + MAX_WAIT_MS - 100] {
+        let order_id = pause_ms.to_string();
+        fixture.simulation.pause_node(get_gateway(DEALERS[1]));
+        fixture.start_order(&create_order(&order_id, MILLION, Mode::Proven));
+        fixture.run_for(pause_ms);
+        fixture.simulation.resume_node(get_gateway(DEALERS[1]));
+
+        check_best_dealer_wins(&mut fixture, &order_id);
+        fixture.run_for(1_000);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the best quote did not trade")]
 fn keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension() {
     let mut fixture = Fixture::new_funded(2);

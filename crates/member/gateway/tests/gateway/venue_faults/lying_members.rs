@@ -34,7 +34,7 @@ fn send_lie(fixture: &mut Fixture, message: &ToMember) {
 /// Runs `run_step` with the digest and the best dealer's mask of each attempt so far, every 250 ms until `a` has traded.
 fn lie_until_traded(
     fixture: &mut Fixture,
-    mut run_step: impl FnMut(&mut Fixture, &BTreeSet<(vireo_crypto::Digest, u64)>),
+    mut run_step: impl FnMut(&mut Fixture, &BTreeSet<(vireo_crypto::Digest, vireo_market::DealerMask)>),
 ) {
     let mut attempts = BTreeSet::new();
     for _ in 0..80 {
@@ -86,6 +86,7 @@ fn keep_the_best_quote_although_two_members_report_it_overdue_and_lock_its_notes
             send_lie(
                 fixture,
                 &ToMember::Acknowledgement {
+                    load: Default::default(),
                     round: 0,
                     credit: MAX_CREDIT,
                     silent_dealers: Some(vec![silence]),
@@ -100,7 +101,7 @@ fn keep_the_best_quote_although_two_members_report_it_overdue_and_lock_its_notes
 
 #[test]
 fn keep_the_best_quote_although_two_members_blame_its_dealer_in_their_refusals() {
-    let refusals: [fn(u64) -> OrderRefusal; 3] = [
+    let refusals: [fn(vireo_market::DealerMask) -> OrderRefusal; 3] = [
         |_| OrderRefusal::Incomplete,
         |dealers| OrderRefusal::ResponseExpired { dealers },
         |_| OrderRefusal::QuoteExpired { dealer: derive_test_key(DEALERS[1]) },

@@ -14,7 +14,7 @@ use anyhow::Context;
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use vireo_gateway::api::{
     ApiError, ErrorCode, EventKind, EventStream, Failure, GatewayClient, MAX_LIFETIME_MS, MemberEvent,
-    NewOrder, NewOrderLine, OrderReport, OrderState, StreamItem, TradeStatus,
+    NewOrder, NewOrderLine, OrderMode, OrderReport, OrderState, StreamItem, TradeStatus,
 };
 use vireo_market::{Market, MemberId};
 use vireo_protocol::{Mode, Nullifier};
@@ -23,7 +23,7 @@ use vireo_workload::{Order, Workload};
 use crate::{
     history::{HistoryRecord, HistoryWriter},
     replay::{
-        OverloadPolicy,
+        AcknowledgementGaps, OverloadPolicy,
         dealers::Dealers,
         outcome::{Outcome, Timeline},
         receipts::{ReceiptVerifier, check_final_receipt},
@@ -37,6 +37,8 @@ const MAX_ORDERS_PER_STEP: usize = 256;
 pub(super) enum Observation {
     /// A gateway refused an order as overloaded.
     Overloaded { is_dropped: bool },
+    /// A gateway has acknowledged or finally refused an order, `gap_ms` after the previous one.
+    Acknowledged { gap_ms: f64 },
     /// `accepted_mode` is the trade's mode, if this is the first status that shows it on the ledger.
     Status { order_index: usize, time_ms: f64, has_receipt: bool, accepted_mode: Option<Mode> },
     /// The order's last observation.
@@ -76,6 +78,7 @@ impl TradingContext {
             workload: &self.workload,
             unsent_indexes: &order_indexes,
             open_orders: BTreeMap::new(),
+            gaps: AcknowledgementGaps::default(),
             calls: FuturesUnordered::new(),
         };
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
@@ -106,6 +109,7 @@ struct GatewayTrader<'a> {
     unsent_indexes: &'a [usize],
     /// The orders that have been sent and are not final, by index. A hash map would stall the thread whenever it grows.
     open_orders: BTreeMap<usize, Timeline>,
+    gaps: AcknowledgementGaps,
     calls: FuturesUnordered<BoxFuture<'a, Completion>>,
 }
 
@@ -131,6 +135,7 @@ impl GatewayTrader<'_> {
                 // A request for quote must name a dealer, so there is nothing to send.
                 self.finish_order(order_index, None, Err(Failure::NoTrade))?;
             } else {
+                self.gaps.record_order(sent_ms);
                 self.submit_order(order_index, 0)?;
             }
         }
@@ -141,8 +146,10 @@ impl GatewayTrader<'_> {
         let order = &self.workload.orders[order_index];
         let member = self.workload.get_member(order.client_index).id.clone();
         let new_order = create_new_order(self.workload, order);
-        let record = HistoryRecord::OrderSent { member: member.clone(), order: new_order.clone() };
-        self.context.history.append_record(record)?;
+        if self.context.history.is_recording() {
+            let record = HistoryRecord::OrderSent { member: member.clone(), order: new_order.clone() };
+            self.context.history.append_record(record)?;
+        }
         let call = self.context.gateways[order.client_index as usize].submit_order(member, new_order);
         self.calls
             .push(call.map(move |result| Completion::Submitted { order_index, retry_count, result }).boxed());
@@ -152,6 +159,7 @@ impl GatewayTrader<'_> {
     fn handle_completion(&mut self, completion: Completion) -> anyhow::Result<()> {
         match completion {
             Completion::Submitted { order_index, result: Ok(report), .. } => {
+                self.record_acknowledgement()?;
                 let client = self.workload.get_member(self.workload.orders[order_index].client_index);
                 self.handle_report(client.id.clone(), report, true)
             }
@@ -161,6 +169,12 @@ impl GatewayTrader<'_> {
             Completion::RetryDue { order_index, retry_count } => self.submit_order(order_index, retry_count),
             Completion::Quoted(result) => result,
         }
+    }
+
+    fn record_acknowledgement(&mut self) -> anyhow::Result<()> {
+        let now_ms = self.context.clock.compute_replay_ms(self.context.history.get_time_us());
+        let gap_ms = self.gaps.record_acknowledgement(now_ms);
+        self.context.send_observation(Observation::Acknowledged { gap_ms })
     }
 
     fn handle_submit_error(
@@ -179,12 +193,14 @@ impl GatewayTrader<'_> {
             let is_dropped = self.context.overload_policy == OverloadPolicy::Drop;
             self.context.send_observation(Observation::Overloaded { is_dropped })?;
             if is_dropped {
+                self.record_acknowledgement()?;
                 return self.finish_order(order_index, None, Err(Failure::Refused));
             }
             let completion = Completion::RetryDue { order_index, retry_count: retry_count + 1 };
             self.calls.push(tokio::time::sleep(delay).map(|()| completion).boxed());
             return Ok(());
         }
+        self.record_acknowledgement()?;
         match error.code {
             ErrorCode::InsufficientFunds => self.finish_order(order_index, None, Err(Failure::Unfunded)),
             ErrorCode::InvalidArgument | ErrorCode::Refused => {
@@ -214,14 +230,18 @@ impl GatewayTrader<'_> {
     fn handle_report(&mut self, member: MemberId, report: OrderReport, is_reply: bool) -> anyhow::Result<()> {
         let TradingContext { history, market, verifier, .. } = self.context;
         let (status, receipt) = (report.status, report.receipt.as_deref());
-        let now_us = history.append_record(HistoryRecord::OrderStatus {
-            member: member.clone(),
-            is_reply,
-            status: status.clone(),
-            receipt: receipt
-                .map(|receipt| verifier.record_receipt(receipt, status.is_final(), history))
-                .transpose()?,
-        })?;
+        let now_us = if history.is_recording() {
+            history.append_record(HistoryRecord::OrderStatus {
+                member: member.clone(),
+                is_reply,
+                status: status.clone(),
+                receipt: receipt
+                    .map(|receipt| verifier.record_receipt(receipt, status.is_final(), history))
+                    .transpose()?,
+            })?
+        } else {
+            history.get_time_us()
+        };
         let describe_failure = || format!("order {:?} of {member} has an invalid receipt", status.order_id);
         if let Some(receipt) = receipt {
             verifier.verify_receipt(receipt).with_context(describe_failure)?;
@@ -297,9 +317,9 @@ pub(crate) fn create_new_order(workload: &Workload, order: &Order) -> NewOrder {
             .iter_quotes()
             .map(|quote| workload.get_member(quote.get_dealer_index()).id.clone())
             .collect(),
-        mode: order.mode,
+        mode: order.netted.map_or(order.mode.into(), |terms| OrderMode::Netted(terms.tenor)),
         path_count: order.path_count,
-        settlement_date: None,
+        settlement_date: order.netted.and_then(|terms| terms.settlement_date),
         lifetime_ms: (!workload.scenario.use_default_lifetime).then_some(MAX_LIFETIME_MS),
         received_unix_ms: None,
         currency_values: currency_values.collect(),

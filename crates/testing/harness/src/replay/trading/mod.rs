@@ -16,7 +16,7 @@ use tokio::task::{JoinSet, unconstrained, yield_now};
 use self::gateway::{Observation, TradingContext};
 use super::{
     Progress, TRADES_FILE_NAME,
-    connection_thread::finish_step,
+    netting::BookedOrder,
     receipts::ReceiptVerifier,
     session::{GatewayEvents, ReplayClock, Session},
     statistics::Statistics,
@@ -27,6 +27,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The replay fails if no open order changes for this long beyond the faults, the windows and the quote timeout.
 const STALL_MARGIN_MS: u64 = 180_000;
 /// Faults are injected from this thread too, between its steps.
+const STEP_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_OBSERVATIONS_PER_STEP: usize = 1024;
 
 pub(super) struct Trader<'a> {
@@ -42,7 +43,10 @@ impl<'a> Trader<'a> {
     pub fn new(session: &'a Session<'a>, clock: ReplayClock) -> anyhow::Result<Self> {
         let trades_file =
             TradesFile::create(&session.plan.get_output_path(TRADES_FILE_NAME), session.workload)?;
-        Ok(Self { session, clock, trades_file, statistics: Statistics::default(), last_status_ms: 0.0 })
+        let last_fault_ms = session.workload.scenario.faults.iter().map(|fault| fault.at_ms).max();
+        let statistics =
+            Statistics::new(last_fault_ms.map(|at_ms| clock.compute_replay_ms(clock.compute_due_us(at_ms))));
+        Ok(Self { session, clock, trades_file, statistics, last_status_ms: 0.0 })
     }
 
     /// Trades until every order is final, and returns the statistics and the height of the latest receipt.
@@ -62,7 +66,7 @@ impl<'a> Trader<'a> {
         });
         let mut tasks = JoinSet::new();
         for GatewayEvents { name, events, order_indexes, runtime } in gateways {
-            // A connection thread polls a task about twice a step, so the scheduler's budget would cap the rate.
+            // The scheduler's budget would split a step's calls into several messages.
             tasks.spawn_on(
                 unconstrained(context.clone().serve_gateway(name, events, order_indexes)),
                 &runtime,
@@ -95,7 +99,7 @@ impl<'a> Trader<'a> {
             }
             tasks.try_join_next().transpose()?.transpose()?;
             if observation_count < MAX_OBSERVATIONS_PER_STEP {
-                finish_step(step_start);
+                std::thread::sleep(STEP_INTERVAL.saturating_sub(step_start.elapsed()));
             }
             yield_now().await;
         }
@@ -108,6 +112,10 @@ impl<'a> Trader<'a> {
             Observation::Overloaded { is_dropped } => {
                 self.statistics.overloaded_reply_count += 1;
                 self.statistics.dropped_count += u64::from(is_dropped);
+            }
+            Observation::Acknowledged { gap_ms } => {
+                let longest_ms = &mut self.statistics.longest_acknowledgement_gap_ms;
+                *longest_ms = longest_ms.max(gap_ms);
             }
             Observation::Status { order_index, time_ms, has_receipt, accepted_mode } => {
                 self.last_status_ms = self.last_status_ms.max(time_ms);
@@ -122,6 +130,11 @@ impl<'a> Trader<'a> {
             Observation::Final { order_index, outcome } => {
                 let score = self.statistics.add_outcome(workload, &workload.orders[order_index], &outcome);
                 observer.record_outcome(order_index, &outcome, score);
+                self.statistics.booked_orders.extend(outcome.get_booked_trade().map(|trade| BookedOrder {
+                    order_index,
+                    nullifier: trade.nullifier,
+                    booked_ms: outcome.final_ms,
+                }));
                 (self.trades_file.add_outcome(order_index, outcome))
                     .with_context(|| format!("cannot write {TRADES_FILE_NAME}"))?;
             }
@@ -144,7 +157,7 @@ impl<'a> Trader<'a> {
             return Ok(());
         }
         let scenario = &workload.scenario;
-        let fault_duration_ms = scenario.faults.iter().map(|fault| fault.duration_ms).sum();
+        let fault_duration_ms = scenario.faults.iter().filter_map(|fault| fault.duration_ms).sum();
         let timeout_ms = self.clock.scale_duration_ms(fault_duration_ms)
             + scenario.quote_timeout_ms
             + scenario.challenge_window_ms

@@ -76,7 +76,7 @@ impl Mutant {
         let mut verifier = Verifier::default();
         for (relation, proof) in proofs {
             let statement = relation.hash_statement(&self.compute_context(&relation.values));
-            verifier.add_with(layout, MutantChallenger::new(self, &statement), relation, proof).unwrap();
+            verifier.add_with(layout, MutantChallenger::new(self, &statement), relation, proof, &[]).unwrap();
         }
         let (rng, mut part_count) = (&mut create_rng(), 0);
         let draw_weights = || {

@@ -1,0 +1,28 @@
+//! The identity under which a process holds its node's lease.
+
+use std::{sync::Arc, time::Duration};
+
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Clone)]
+pub struct LeaseHolder {
+    /// Random. The replicas of a gateway share it, so the lease separates only their group from other processes.
+    pub id: u64,
+    /// Whether a quorum has already granted the lease to `id`, as a standby or while another session ran.
+    pub is_takeover: bool,
+    /// Returns whether another replica may run under `id`. The driver sends nothing meanwhile.
+    pub is_fenced: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl LeaseHolder {
+    /// Returns the holder of a process without replicas.
+    pub fn generate() -> Self {
+        Self { id: rand::random(), is_takeover: false, is_fenced: Arc::new(|| false) }
+    }
+
+    pub(crate) async fn wait_until_unfenced(&self) {
+        while (self.is_fenced)() {
+            tokio::time::sleep(FENCE_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A takeover continues on a complete log, so it applies none of the rules that guard against an older disk.
+
+use vireo_gateway::api::{Failure, OrderState};
+
+use crate::fixture::*;
+
+#[test]
+fn accept_an_order_that_the_engine_resends_after_a_takeover() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.advance_time(1_000);
+    let copy = format!("{BOND_ORDER}|11=A1|43=Y|122={}", fixture.time.utc);
+    client.next_sequence += 1;
+
+    fixture.start_takeover(600);
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A|34=2", "35=2|7=2|16=0"]);
+    fixture.send_numbered_message(&client, 2, &copy);
+
+    fixture.expect_messages(&client, &["150=0|11=A1"]);
+}
+
+#[test]
+fn refuse_a_copy_from_before_a_restart_that_a_takeover_has_followed() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    let copy = format!("{BOND_ORDER}|11=A1|43=Y|122={}", fixture.time.utc);
+    client.next_sequence += 1;
+    fixture.advance_time(1_000);
+    fixture.restart_process();
+    fixture.advance_time(1_000);
+
+    fixture.start_takeover(600);
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A|34=2", "35=2|7=2|16=0"]);
+    fixture.send_numbered_message(&client, 2, &copy);
+
+    fixture.expect_messages(&client, &["150=8|103=8|11=A1"]);
+}
+
+#[test]
+fn start_a_logged_and_unacknowledged_order_only_if_no_restart_precedes_the_takeover() {
+    // The small generations renew the order's record and the marker.
+    for (generation_bytes, is_restarted) in [(1 << 20, false), (1, false), (1 << 20, true)] {
+        let mut fixture = Fixture::with_generation_bytes(generation_bytes);
+        let mut client = fixture.start_session(CLIENT);
+        fixture.send_message(&mut client, &format!("{BOND_ORDER}|11=A1"));
+        while fixture.sync_command().is_some() {}
+        if is_restarted {
+            fixture.restart_process();
+        }
+
+        fixture.start_takeover(600);
+        fixture.log_on(&mut client, "");
+
+        fixture.expect_messages(
+            &client,
+            &["35=A", if is_restarted { "150=4|11=A1|58=expired" } else { "150=0|11=A1" }],
+        );
+    }
+}
+
+#[test]
+fn repeat_no_report_under_a_new_number_after_a_takeover() {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    fixture.submit_order(&mut client, "A1");
+    fixture.gateway.fail_order("A1", Failure::Expired, false);
+
+    fixture.start_takeover(600);
+    fixture.run_until_idle();
+    fixture.gateway.get_status("A1").state = OrderState::Open;
+    fixture.gateway.start_trade("A1", "99.5");
+    fixture.run_until_idle();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A|34=4", "150=F|34=5"]);
+    fixture.send_message(&mut client, "35=2|7=3|16=3");
+
+    fixture.expect_messages(&client, &["150=6|34=3|43=Y"]);
+}
+
+#[test]
+fn repeat_no_report_after_a_takeover_if_the_first_logon_of_the_session_was_lost() {
+    let mut fixture = Fixture::new();
+    let mut client = Peer { member: CLIENT, connection: 0, next_sequence: 2 };
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A|34=1", "35=2|7=1|16=0"]);
+    fixture.send_numbered_message(&client, 1, "35=4|43=Y|123=Y|36=3");
+    fixture.submit_order(&mut client, "A1");
+
+    fixture.start_takeover(600);
+    fixture.log_on(&mut client, "");
+    fixture.run_until_idle();
+    fixture.gateway.start_trade("A1", "99.5");
+
+    fixture.expect_messages(&client, &["35=A|34=4", "150=F|34=5|97="]);
+}
