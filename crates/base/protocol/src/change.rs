@@ -233,7 +233,7 @@ pub enum ChangeError {
     LastVenue(VenueId),
     #[error("the network already has these rules, or a version later than {0}")]
     RulesNotNew(u32),
-    #[error("this kind of change requires ledger rules 3, but the network has rules {0}; adopt them first")]
+    #[error("this kind of change requires ledger rules 4, but the network has rules {0}; adopt them first")]
     RulesTooOld(u32),
     #[error("account {0} is already frozen")]
     AlreadyFrozen(PublicKey),

@@ -7,7 +7,7 @@ use vireo_crypto::ProofScheme;
 use crate::{ChangeAction, Configuration, GenesisSpec, Revision};
 
 /// The latest version of the rules.
-pub const RULES_VERSION: u32 = 3;
+pub const RULES_VERSION: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,7 +64,7 @@ impl Rules {
 
     /// Returns how many dealers one order may ask.
     pub fn get_max_quote_count(self) -> usize {
-        if self.version >= 3 { crate::limits::MAX_QUOTES_PER_ORDER } else { 64 }
+        if self.version >= 4 { crate::limits::MAX_QUOTES_PER_ORDER } else { 64 }
     }
 
     /// Returns whether a quote may have a [`crate::QuoteAuthorization::max_wall_time_ms`].
@@ -74,12 +74,12 @@ impl Rules {
 
     /// Returns whether an order may be netted, and a [`crate::Netting`] is valid.
     pub fn allows_netting(self) -> bool {
-        self.version >= 3
+        self.version >= 4
     }
 
     /// Returns whether a change may freeze an account, or replace an issuer's key.
     pub fn allows_account_changes(self) -> bool {
-        self.version >= 3
+        self.version >= 4
     }
 
     /// Returns whether each regular 30/360 coupon is the rate over the frequency, instead of its period's accrued interest.

@@ -105,7 +105,7 @@ pub struct OrderAuthorization {
     /// Present if a roll could detach a coupon that the accrued interest includes. Rules 1 allow none.
     pub date_bound: Option<DateBound>,
     /// Whether the trade books a [`crate::Obligation`] instead of moving notes. The order and its quote then have no
-    /// inputs, and the trade is proven. Rules 1 and 2 allow none.
+    /// inputs, and the trade is proven. Rules 1 to 3 allow none.
     pub is_netted: bool,
 }
 

@@ -30,7 +30,7 @@ use crate::buffered_socket::BufferedSocket;
 pub type TlsStream<S = TcpStream> = tokio_rustls::TlsStream<BufferedSocket<S>>;
 
 /// The version of the framing and of every message. Peers of different versions refuse each other.
-const ALPN_PROTOCOL: &[u8] = b"vireo/4";
+const ALPN_PROTOCOL: &[u8] = b"vireo/5";
 /// The DER encodings of RFC 8410, up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";

@@ -7,7 +7,8 @@ use expect_test::expect_file;
 use crate::declarations::describe_binary_formats;
 
 /// Every node had to stop for the upgrade from these.
-const INCOMPATIBLE_RELEASES: [&str; 3] = ["0.1.0", "Commit `47127f6`", "Commit `fabc5773`"];
+const INCOMPATIBLE_RELEASES: [&str; 4] =
+    ["0.1.0", "Commit `47127f6`", "Commit `fabc5773`", "Commit `b0d8e7dc`"];
 
 /// Returns each declaration's lines. The variants of an enum are indented.
 fn split_declarations(snapshot: &str) -> Vec<Vec<&str>> {

@@ -5,7 +5,7 @@
 
 mod controls;
 mod version3;
-mod version5;
+mod version6;
 
 use std::{path::Path, sync::Arc};
 
@@ -29,13 +29,14 @@ use crate::{
         LogRecord, StoredAccount,
     },
     orders::Orders,
-    quote_records::LegacyAnswerLog,
+    quote_records::{LegacyAnswerLog, QuoteRecord},
     watcher::Watcher,
 };
 
 /// Within the data directory.
 pub(crate) const LOG_DIRECTORY: &str = "log";
 const VERSION_4: u32 = 4;
+const VERSION_5: u32 = 5;
 
 /// Appends the collected changes and the next part of a checkpoint, and puts a batch of rows, each if it is due.
 pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealers, watcher: &Watcher) {
@@ -311,10 +312,11 @@ fn decode_changes(version: u32, body: &[u8]) -> anyhow::Result<Vec<LogRecord>> {
 fn decode_checkpoint(version: u32, body: &[u8]) -> anyhow::Result<Checkpoint> {
     match version {
         version3::VERSION => decode_body::<version3::Checkpoint>(body).map(Into::into),
-        VERSION_4 => {
-            decode_checkpoint(version5::VERSION, &[body, &encode(&LegacyAnswerLog::default())].concat())
+        VERSION_4 => decode_checkpoint(VERSION_5, &[body, &encode(&LegacyAnswerLog::default())].concat()),
+        VERSION_5 => {
+            decode_checkpoint(version6::VERSION, &[body, &encode(&Vec::<QuoteRecord>::new())].concat())
         }
-        version5::VERSION => decode_body::<version5::Checkpoint>(body).map(Into::into),
+        version6::VERSION => decode_body::<version6::Checkpoint>(body).map(Into::into),
         _ => decode_body(body),
     }
 }

@@ -135,7 +135,7 @@ fn finish_the_claims_of_frozen_parties_and_move_the_bonds_of_a_frozen_challenger
 }
 
 #[test]
-fn refuse_a_freeze_that_changes_nothing_or_precedes_rules_3() {
+fn refuse_a_freeze_that_changes_nothing_or_precedes_rules_4() {
     let (mut chain, account) = (SignedChain::new(), derive_test_key(CLIENT));
     let find_error =
         |configuration: &Configuration, action| configuration.create_change(action, Vec::new()).err();
@@ -148,7 +148,7 @@ fn refuse_a_freeze_that_changes_nothing_or_precedes_rules_3() {
         find_error(&chain.chain.network.configuration, create_freeze(CLIENT)),
         Some(ChangeError::AlreadyFrozen(account))
     );
-    for version in [1, 2] {
+    for version in 1..=3 {
         let configuration = create_versioned_spec(version).try_into().unwrap();
         for action in [
             create_freeze(CLIENT),

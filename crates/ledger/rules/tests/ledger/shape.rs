@@ -256,7 +256,7 @@ fn check_the_structure_of_disputes_and_bond_operations() {
 
 #[test]
 fn limit_the_quotes_of_a_trade_by_the_version_of_the_rules() {
-    for (version, max_count) in [(2, 64), (3, MAX_QUOTES_PER_ORDER)] {
+    for (version, max_count) in [(2, 64), (3, 64), (4, MAX_QUOTES_PER_ORDER)] {
         let mut chain = Chain::with_genesis(|spec| spec.version = version);
         let trade = chain.create_trade();
         for (quote_count, is_valid) in [(max_count, true), (max_count + 1, false)] {

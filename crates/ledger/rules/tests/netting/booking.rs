@@ -95,10 +95,10 @@ fn refuse_a_netted_trade_with_inputs_or_as_a_claim() {
 }
 
 #[test]
-fn refuse_a_booking_and_a_tender_under_rules_2() {
+fn refuse_a_booking_and_a_tender_under_rules_3() {
     let (mut fixture, nullifier) = Fixture::with_obligation();
     let tender = Submission::Netting(fixture.sign_tender(CLIENT, SetKind::Settlement, &[nullifier]));
-    let mut fixture = Fixture::with_genesis(|spec| spec.version = 2);
+    let mut fixture = Fixture::with_genesis(|spec| spec.version = 3);
     let booking =
         fixture.members.create_booking(&mut fixture.chain.network, &[create_trade(CLIENT, Side::Buy, 1, 1)]);
     for submission in [booking, tender] {

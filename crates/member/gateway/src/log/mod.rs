@@ -28,7 +28,7 @@ use crate::{
     watcher::{Claim, NoticeLookup, UnsyncedTrade},
 };
 
-pub(crate) const LOG_VERSION: u32 = 6;
+pub(crate) const LOG_VERSION: u32 = 7;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Lifetime {

@@ -95,7 +95,7 @@ pub fn validate_order(
         return Err(ApiError::new(ErrorCode::Refused, "the member is frozen"));
     }
     if order.mode.is_netted() && !configuration.get_rules().allows_netting() {
-        let message = "the network takes no netted order until its operators adopt ledger rules 3";
+        let message = "the network takes no netted order until its operators adopt ledger rules 4";
         return Err(ApiError::new(ErrorCode::Refused, message));
     }
     let date = resolve_date(market, order)?;

@@ -10,7 +10,7 @@ use vireo_market::InstrumentId;
 use vireo_protocol::Nullifier;
 use vireo_wallet::Wallet;
 
-use super::version5::StoredHistory;
+use super::version6::StoredHistory;
 use crate::{
     api::{self, Failure, NewOrderV1},
     finished::{Finished, FinishedRow, Key},

@@ -64,7 +64,7 @@ fn refuse_a_further_dealer_only_beyond_the_limit_of_the_rules() {
     let admission = create_update(MarketChange::AdmitMember(dealer.clone()));
     let client_admission =
         create_update(MarketChange::AdmitMember(Member { role: MemberRole::Client, ..dealer }));
-    for (version, max_count) in [(2, 64), (3, MAX_QUOTES_PER_ORDER)] {
+    for (version, max_count) in [(2, 64), (3, 64), (4, MAX_QUOTES_PER_ORDER)] {
         let rules = Rules { version, ..latest_rules };
         let [below, at, above] = [max_count - 1, max_count, max_count + 1]
             .map(|count| Market::try_from(create_market(count)).unwrap());

@@ -77,8 +77,8 @@ fn recover_the_open_and_failed_orders_of_a_version_3_log() {
     }
 }
 
-#[test]
-fn recover_the_failures_of_a_version_4_checkpoint() {
+/// `suffix` is what a checkpoint of `version` appends to one of version 4.
+fn check_failures_of_checkpoint(version: u32, suffix: impl BorshSerialize) {
     let (mut fixture, gateway, keys) =
         (Fixture::new_funded(1), get_gateway(CLIENT), derive_test_keys(CLIENT));
     let (network_id, client) = (*fixture.network.configuration.get_network_id(), keys.get_account());
@@ -86,10 +86,11 @@ fn recover_the_failures_of_a_version_4_checkpoint() {
     let failures = (vec![(client, "old", nullifier, Failure::Unfunded, 7u64)], vec![(client, 7u64)]);
     // The accounts, payments, finished orders and old trades precede the failures. The open orders, claims, own claims and
     // attempt inputs follow them.
-    let checkpoint = ([EMPTY_LIST; 4], failures, [EMPTY_LIST; 4]);
-    fixture
-        .simulation
-        .restore_disk(gateway, DiskCopy::from_entries([encode(&(4u32, network_id, 1u64, 2u8, checkpoint))]));
+    let checkpoint = ([EMPTY_LIST; 4], failures, [EMPTY_LIST; 4], suffix);
+    fixture.simulation.restore_disk(
+        gateway,
+        DiskCopy::from_entries([encode(&(version, network_id, 1u64, 2u8, checkpoint))]),
+    );
 
     // The second start reads a log with entries of both versions.
     for order_id in ["first", "second"] {
@@ -102,6 +103,14 @@ fn recover_the_failures_of_a_version_4_checkpoint() {
         let Ok(Reply::Failures(orders)) = reply else { panic!("unexpected reply {reply:?}") };
         assert_eq!(Vec::from_iter(orders.iter().map(|order| &order.order_id)), ["old"]);
     }
+}
+
+#[test]
+fn recover_the_failures_of_a_checkpoint_of_versions_4_to_6() {
+    let (legacy_answers, quotes) = ((EMPTY_LIST, 0u64), EMPTY_LIST);
+    check_failures_of_checkpoint(4, ());
+    check_failures_of_checkpoint(5, legacy_answers);
+    check_failures_of_checkpoint(6, (legacy_answers, quotes));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Reads the checkpoints of log versions 4 and 5, which hold the whole history, and turns that history into rows.
+//! Reads the checkpoints of log versions 4 to 6, which hold the whole history, and turns that history into rows.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +13,11 @@ use crate::{
     history::{RecentRows, Section},
     log::{self, AttemptInputs, StoredAccount, StoredOrder},
     payments::SentPayment,
-    quote_records::LegacyAnswerLog,
+    quote_records::{LegacyAnswerLog, QuoteRecord},
     watcher::{Claim, NoticeLookup},
 };
 
-pub(super) const VERSION: u32 = 5;
+pub(super) const VERSION: u32 = 6;
 /// From this value on, the first number of an old trade encodes a failure, and the second is its fingerprint.
 const FIRST_FAILURE_CODE: u64 = u64::MAX - u8::MAX as u64;
 
@@ -67,16 +67,20 @@ pub(super) struct Checkpoint {
     attempt_inputs: Vec<AttemptInputs>,
     /// Version 4 ends before it.
     _answers: LegacyAnswerLog,
+    /// Version 5 ends before it.
+    quotes: Vec<QuoteRecord>,
 }
 
 impl From<Checkpoint> for log::Checkpoint {
     fn from(checkpoint: Checkpoint) -> Self {
-        let Checkpoint { accounts, history, orders, claims, own_claims, attempt_inputs, .. } = checkpoint;
+        let Checkpoint { accounts, history, orders, claims, own_claims, attempt_inputs, quotes, .. } =
+            checkpoint;
         let state = log::CheckpointState {
             orders,
             claims,
             own_claims,
             attempt_inputs,
+            quotes,
             ..history.into_checkpoint_state()
         };
         Self { funds: log::CheckpointFunds { accounts }, state }
