@@ -9,7 +9,7 @@ use vireo_deployment::{Endpoints, Layout};
 use vireo_harness::{network::Profile, sandbox::create_sandbox_spec};
 use vireo_runtime::{Addresses, read_json, write_json};
 
-use self::support::{KillOnDrop, TestDirectory};
+use self::support::{KillOnDrop, TestDirectory, wait_until};
 
 const GATEWAY: &str = "gateway-client-0";
 
@@ -59,6 +59,34 @@ fn read_the_configured_data_directory_and_the_address_file() {
     addresses.rpc.insert(get_node().key, "127.0.0.1:1".to_owned());
     write_json(layout.get_addresses_file(), &addresses).unwrap();
     assert_eq!(get_node().address, "127.0.0.1:1");
+}
+
+#[test]
+fn move_the_first_start_file_with_the_data_directory() {
+    let (directory, names) =
+        (create_directory(), Vec::from_iter((0..11).map(|index| format!("settlement-{index}"))));
+    for name in &names {
+        let volume = directory.get_path(&format!("volume-{name}"));
+        directory.run_vireo(&format!(
+            "ceremony configure-node --directory net --name {name} --set data_directory={volume:?}"
+        ));
+    }
+    let test = directory.start_network();
+    test.network.kill_nodes(&names.iter().cloned().collect()).unwrap();
+
+    // No proof has stayed behind in the first directory.
+    let _processes = Vec::from_iter(names.iter().map(|name| {
+        test.run_vireo(&format!(
+            "ceremony configure-node --directory net --name {name} --set data_directory=data"
+        ));
+        KillOnDrop(
+            test.create_command(&format!("node --config net/nodes/{name}/config.toml")).spawn().unwrap(),
+        )
+    }));
+    wait_until(|| {
+        let output = test.create_command("network status --directory net").output().unwrap();
+        String::from_utf8(output.stdout).unwrap().contains("needs a recovery: 11 settlement nodes")
+    });
 }
 
 #[test]

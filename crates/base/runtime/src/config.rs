@@ -25,6 +25,8 @@ use crate::{FormatVersion, LogFormat};
 const MAX_WORKER_THREADS: usize = 1024;
 /// The replicas of a gateway that has more than one.
 pub const REPLICA_COUNT: u8 = 3;
+/// Within a settlement node's data directory.
+pub const JOURNAL_DIRECTORY: &str = "consensus";
 /// Within the data directory of each of three replicas.
 pub const RAFT_DIRECTORY: &str = "raft";
 /// Within that data directory too. The data of a superseded lineage stays there until an operator deletes it.
@@ -364,6 +366,11 @@ impl NodeConfig {
     /// Returns the file in which this node saves the changes that it learns.
     pub fn get_changes_file(&self) -> PathBuf {
         self.data_directory.join(crate::CHANGES_FILE)
+    }
+
+    /// Returns the file that proves, until a settlement node's first start, that its `key` has never voted.
+    pub fn get_first_start_file(&self, key: &PublicKey) -> PathBuf {
+        self.data_directory.join(JOURNAL_DIRECTORY).join(format!("first-start-{key}"))
     }
 
     pub fn load_addresses(&self) -> Result<Addresses, FileError> {

@@ -31,7 +31,9 @@ pub use changes_file::{
     CHANGES_FILE, ChangeReceipt, encode_changes, read_changes, read_configuration, write_changes,
 };
 pub use clock::{SystemClock, WallClock};
-pub use config::{Addresses, NodeConfig, RAFT_DIRECTORY, REPLICA_COUNT, Role, SUPERSEDED_PREFIX};
+pub use config::{
+    Addresses, JOURNAL_DIRECTORY, NodeConfig, RAFT_DIRECTORY, REPLICA_COUNT, Role, SUPERSEDED_PREFIX,
+};
 pub use cpu_pressure::{CpuPressure, measure_cpu_pressure};
 pub use driver::{CoreSetup, CoreStorage, run_core};
 pub use fetch_epoch::fetch_epoch;

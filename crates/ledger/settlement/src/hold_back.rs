@@ -1,6 +1,6 @@
 //! Decides when a starting node may vote, so that a wiped or rolled-back disk cannot cause a double vote.
 //!
-//! A node's disk cannot show that it is out of date, so every start collects reports from 10 peers.
+//! A raw copy of a disk cannot show that it is out of date, so every start collects reports from 10 peers.
 //!
 //! *The view bound.* A vote in view `v` follows a certificate for `v - 1`, which at least 10 peers signed. They
 //! share 5 nodes with the 10 that report, and at most 4 of those are faulty besides this node. That correct peer
@@ -9,12 +9,10 @@
 //! from a finalization above that bound is safe whatever the disk holds.
 //!
 //! *Without such a finalization.* If 6 or more nodes restart, none can form until they vote. A node then votes from
-//! its journal, unless a peer shows a vote of this node that the journal lacks. In that case it abstains until
-//! the others finalize past the bound, and counts among the 5 faults meanwhile.
-//!
-//! *After a restore.* A backup holds no votes, and after a restore of all nodes no peer could show one. So `backup
-//! restore` records the loss on the disk. Nodes that know of lost votes do not report to one another, since ten such
-//! reports would understate the bound.
+//! its journal if its disk proves that journal complete (`node/vote_proof.rs`), and no peer shows a vote of this node
+//! that it lacks. The peers' silence alone proves nothing, since they may have lost their disks too, or never have run
+//! in this epoch. Any other node abstains until the others finalize past the bound, and counts among the 5 faults
+//! meanwhile. Such nodes do not report to one another, since ten of their reports would understate the bound.
 
 use std::collections::BTreeSet;
 
@@ -42,6 +40,12 @@ pub(crate) struct JournalSummary {
     /// The journal prunes votes only below this view, and Simplex never returns to it.
     pub finalized_view: u64,
     pub votes: BTreeSet<(u64, VoteKind)>,
+}
+
+impl JournalSummary {
+    pub fn lacks_vote(&self, vote: (u64, VoteKind)) -> bool {
+        vote.0 > self.finalized_view && !self.votes.contains(&vote)
+    }
 }
 
 /// A peer's report, after the signatures behind its views have been verified.
@@ -105,8 +109,7 @@ impl HoldBack {
     pub fn add_report(&mut self, now_ms: u64, peer: NodeIndex, report: VerifiedReport) {
         self.first_reports[peer].get_or_insert(report);
         self.finalized_view = self.finalized_view.max(report.finalized_view);
-        self.has_lost_vote |= (report.own_vote)
-            .is_some_and(|vote| vote.0 > self.journal.finalized_view && !self.journal.votes.contains(&vote));
+        self.has_lost_vote |= report.own_vote.is_some_and(|vote| self.journal.lacks_vote(vote));
         if report.is_voting {
             self.voting_peers.insert(peer);
         }

@@ -1,14 +1,16 @@
 //! Creates a firm's own nodes and keys, and their descriptors.
 
 use std::{
+    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_identity::EncryptionKey;
 use vireo_runtime::{
-    NodeConfig, Role, lock_directory, read_key_file, read_toml, write_json, write_key_file, write_toml,
+    FileError, NodeConfig, Role, create_private_directory, lock_directory, read_key_file, read_toml,
+    sync_directory, write_json, write_key_file, write_private_file, write_toml,
 };
 
 use crate::{
@@ -119,9 +121,42 @@ pub fn create_node<Roles: PlaintextRoles>(
     if let Some(command_key) = command_key.filter(|_| role == Role::Gateway) {
         Roles::create_gateway_files(layout, name, &directory.join(MEMBERS_FILE), command_key)?;
     }
+    if role == Role::Settlement {
+        create_first_start_file(&resolve_first_start_file(layout, &config, &descriptor.key))?;
+    }
     write_key_file(directory.join(KEY_FILE), &secret)?;
     write_toml(layout.get_config_file(name), &config)?;
     publish_node(layout, descriptor, &secret)
+}
+
+/// The paths of `config` are as in its file.
+fn resolve_first_start_file(layout: &Layout, config: &NodeConfig, key: &PublicKey) -> PathBuf {
+    layout.get_node_directory(&config.name).join(config.get_first_start_file(key))
+}
+
+fn create_first_start_file(path: &Path) -> Result<()> {
+    let directory = path.parent().expect("the file is in a data directory");
+    create_private_directory(directory).map_err(FileError::from_io(directory))?;
+    Ok(write_private_file(path, &[])?)
+}
+
+/// Moves the proof that settlement node `name` has never voted to the data directory of its edited `config`.
+fn move_first_start_file(layout: &Layout, name: &str, config: &NodeConfig) -> Result<()> {
+    let stored_config = NodeConfig::load(layout.get_config_file(name))?;
+    if stored_config.data_directory == layout.get_node_directory(name).join(&config.data_directory) {
+        return Ok(());
+    }
+    let key = SigningKey::from_secret(&stored_config.load_secret()?).get_public_key();
+    let (source, destination) =
+        (stored_config.get_first_start_file(&key), resolve_first_start_file(layout, config, &key));
+    // Both paths may lead to one file.
+    if source.exists() && !destination.exists() {
+        create_first_start_file(&destination)?;
+        fs::remove_file(&source)
+            .and_then(|()| source.parent().map_or(Ok(()), sync_directory))
+            .map_err(FileError::from_io(&source))?;
+    }
+    Ok(())
 }
 
 /// Like [`create_node`], for an issuer's node with a new key. It gets a copy of the account key of `predecessor`.
@@ -185,14 +220,19 @@ fn edit_configs(layout: &Layout, name: &str, edit: impl Fn(&mut NodeConfig) -> R
         names = vec![name.to_owned()];
     }
     let edit_config = |name: String| {
-        let path = layout.get_config_file(&name);
-        let mut config: NodeConfig = read_toml(&path)?;
+        let mut config: NodeConfig = read_toml(layout.get_config_file(&name))?;
         edit(&mut config)?;
         config.check_fields().map_err(|reason| CeremonyError::from_option("node", reason))?;
-        Ok((path, config))
+        Ok((name, config))
     };
     let configs = names.into_iter().map(edit_config).collect::<Result<Vec<_>>>()?;
-    Ok(configs.iter().try_for_each(|(path, config)| write_toml(path, config))?)
+    for (name, config) in configs {
+        if config.role == Role::Settlement {
+            move_first_start_file(layout, &name, &config)?;
+        }
+        write_toml(layout.get_config_file(&name), &config)?;
+    }
+    Ok(())
 }
 
 fn describe_node<Roles: PlaintextRoles>(

@@ -4,7 +4,7 @@
 //! committee. Only the store stays open. A handover therefore takes the same path as the recovery from a crash, and
 //! a crash during it is no special case. `journal/reconfiguration.md` has the safety argument.
 
-use std::{fs, io, path::PathBuf, sync::Arc, thread};
+use std::{io, sync::Arc, thread};
 
 use anyhow::Context as _;
 use commonware_runtime::{Runner as _, tokio::Runner};
@@ -29,6 +29,7 @@ use super::{
     snapshot_download::{SnapshotProgress, import_snapshot},
     standby::stand_by,
     store_writer::OpenStore,
+    vote_proof::VoteProof,
 };
 
 pub(super) const LEDGER_DIRECTORY: &str = "ledger";
@@ -82,6 +83,7 @@ fn start_replica_runtime<'scope>(
 struct Process<'a> {
     config: &'a NodeConfig,
     signing_key: SigningKey,
+    vote_proof: VoteProof,
     wall_clock: Arc<dyn WallClock>,
     clock_steps: Arc<ClockStepFilter>,
     monitor: Monitor,
@@ -100,10 +102,13 @@ impl<'a> Process<'a> {
     ) -> anyhow::Result<Self> {
         let (signing_key, monitor) =
             (SigningKey::from_secret(&config.load_secret()?), Monitor::start(config)?);
+        let vote_proof = VoteProof::new(config, signing_key.get_public_key());
+        vote_proof.verify(config.load_configuration()?.get_current_epoch().number)?;
         let clock_steps = Arc::new(ClockStepFilter::start());
         Ok(Self {
             config,
             signing_key,
+            vote_proof,
             wall_clock,
             clock_steps,
             monitor,
@@ -161,8 +166,8 @@ impl<'a> Process<'a> {
     fn run_epoch(&mut self, configuration: Arc<Configuration>) -> anyhow::Result<()> {
         let epoch = configuration.get_current_epoch();
         tracing::info!(epoch = epoch.number, base_height = epoch.get_base_height(), "starting an epoch");
-        (0..epoch.number).try_for_each(|number| self.delete_journal(number))?;
-        let journal_directory = self.get_journal_directory(epoch.number);
+        let has_all_votes = self.vote_proof.verify(epoch.number)?;
+        let journal_directory = self.vote_proof.get_journal_directory(epoch.number);
         let runner = Runner::new(consensus::create_runtime_config(&journal_directory));
         let journal =
             JournalStorage::open(&journal_directory).context("cannot open the consensus journal")?;
@@ -172,6 +177,10 @@ impl<'a> Process<'a> {
                 OpenStore::open(&self.config.data_directory.join(LEDGER_DIRECTORY), configuration.clone())?
             }
         };
+        if has_all_votes {
+            self.vote_proof.establish(epoch.number)?;
+        }
+        self.vote_proof.delete_earlier_journals(epoch.number)?;
         let node = Node::open(
             self.config,
             configuration,
@@ -193,17 +202,5 @@ impl<'a> Process<'a> {
             })
         })?;
         Ok(())
-    }
-
-    fn get_journal_directory(&self, epoch: u32) -> PathBuf {
-        self.config.data_directory.join("consensus").join(epoch.to_string())
-    }
-
-    fn delete_journal(&self, epoch: u32) -> anyhow::Result<()> {
-        let directory = self.get_journal_directory(epoch);
-        match fs::remove_dir_all(&directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot delete {}", directory.display())),
-        }
     }
 }

@@ -16,7 +16,7 @@ use vireo_runtime::{Log, LogError, LogOptions};
 use super::consensus::{Context, JOURNAL_PARTITION};
 
 /// Within the directory of an epoch's journal.
-const LOG_DIRECTORY: &str = "log";
+pub(super) const LOG_DIRECTORY: &str = "log";
 const SEGMENT_BYTES: u32 = if cfg!(test) { 1 << 10 } else { 4 << 20 };
 const CHUNK_BYTES: usize = 128;
 
@@ -90,6 +90,13 @@ impl JournalStorage {
         })?
         .recycle_segments()?;
         Ok(Self(Arc::new(Mutex::new(State { log, blobs, last_sequence }))))
+    }
+
+    /// Returns whether Simplex has written to the journal in the existing `journal_directory`, in any release.
+    pub fn has_entries(journal_directory: &Path) -> anyhow::Result<bool> {
+        let files = journal_directory.join(JOURNAL_PARTITION).read_dir();
+        Ok(files.is_ok_and(|mut files| files.next().is_some())
+            || !Self::open(journal_directory)?.list_names().is_empty())
     }
 
     /// Moves a journal of release 0.1, which has a file for each view, into the log.

@@ -29,6 +29,7 @@ mod stopped_node;
 mod store_writer;
 mod submission_log;
 mod view_timer;
+mod vote_proof;
 mod vote_registry;
 mod vote_scheme;
 
@@ -56,6 +57,7 @@ pub use self::stopped_node::StoppedNode;
 pub(crate) use self::submission_log::PendingProofs;
 pub use self::submission_log::{Entry as SubmissionLogEntry, PENDING_DIRECTORY};
 use self::{
+    abstention::read_abstention,
     access::Access,
     block_log::BlockLog,
     changes::LatestConfiguration,
@@ -71,6 +73,7 @@ use self::{
     store_writer::OpenStore,
     submission_log::SubmissionLog,
     view_timer::ViewTimer,
+    vote_proof::VoteProof,
     vote_registry::VoteRegistry,
 };
 use crate::{
@@ -137,8 +140,8 @@ struct Node<'a> {
     changes_file: PathBuf,
     register_directory: PathBuf,
     lease_file: PathBuf,
-    lost_votes: Marker,
-    is_sealed: bool,
+    vote_proof: VoteProof,
+    abstention: Option<Abstention>,
     listen_address: SocketAddr,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
@@ -188,7 +191,7 @@ impl<'a> Node<'a> {
             blocks.into_iter().filter(|block| block.height > proofs.get_released_height());
         unreleased_blocks.try_for_each(|block| submission_log.add_block(block))?;
         Ok(Self {
-            is_sealed: Marker::for_seal(directory, configuration.get_current_epoch().number).exists(),
+            abstention: read_abstention(directory, configuration.get_current_epoch().number),
             proofs,
             clock_steps,
             vote_registry: VoteRegistry::new(committee.clone(), peer_votes)?,
@@ -201,7 +204,7 @@ impl<'a> Node<'a> {
             changes_file: config.get_changes_file(),
             register_directory: directory.join("registers"),
             lease_file: directory.join("lease-holders"),
-            lost_votes: Marker::for_lost_votes(directory),
+            vote_proof: VoteProof::new(config, own_key),
             listen_address: config.listen_address,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
@@ -268,11 +271,7 @@ impl<'a> Node<'a> {
             view_timer: Arc::default(),
             serving: OnceLock::new(),
             voting: OnceLock::new(),
-            abstention: Mutex::new(
-                self.is_sealed
-                    .then_some(Abstention::Sealed)
-                    .or(self.lost_votes.exists().then_some(Abstention::LostVotes)),
-            ),
+            abstention: Mutex::new(self.abstention),
             participation: Participation::default(),
             clock_steps: self.clock_steps,
             ingress_refusals: Default::default(),
@@ -325,10 +324,17 @@ impl<'a> Node<'a> {
         let driver_task =
             replica_runtime.spawn(driver.run(event_receiver, network_input_receiver, monitor.open_probes()));
         let run_consensus = async {
-            if self.is_sealed {
-                return startup::follow_finalizations(&shared, vote_report_receiver, events).await;
+            if self.abstention == Some(Abstention::Sealed) {
+                return startup::follow_finalizations(
+                    &shared,
+                    journal,
+                    &self.vote_proof,
+                    vote_report_receiver,
+                    events,
+                )
+                .await;
             }
-            startup::wait_for_permission(&shared, journal, &self.lost_votes, vote_report_receiver).await?;
+            startup::wait_for_permission(&shared, journal, &self.vote_proof, vote_report_receiver).await?;
             shared.voting.get_or_init(|| ());
             history.notify_caught_up();
             network

@@ -10,7 +10,7 @@ use vireo_protocol::{
     rpc::{LedgerRequest, LedgerResponse, ReadResult},
     wire::{Channel, DecodeError, Envelope},
 };
-use vireo_runtime::{Abstention, LeaseTable, RegisterStore, Status, StatusRequest, WallClock};
+use vireo_runtime::{LeaseTable, RegisterStore, Status, StatusRequest, WallClock};
 use vireo_transport::TransportEvent;
 
 use super::{
@@ -119,8 +119,9 @@ impl Router {
                 {
                     request_changes(&shared.endpoint, &shared.latest.get_configuration(), envelope.peer);
                 }
+                // A sealed node may have lost its votes too.
                 PeerMessage::GetVoteReport { has_lost_votes: true, .. }
-                    if *shared.abstention.lock() == Some(Abstention::LostVotes) => {}
+                    if shared.abstention.lock().is_some() => {}
                 PeerMessage::GetVoteReport { nonce, .. } => {
                     let report = shared.vote_registry.create_report(
                         peer,

@@ -91,6 +91,7 @@ impl SnapshotProgress {
 }
 
 struct Download<'a> {
+    config: &'a NodeConfig,
     directory: &'a Path,
     configuration: Arc<Configuration>,
     endpoint: Endpoint,
@@ -113,7 +114,7 @@ impl Download<'_> {
                     {
                         return Ok((envelope.peer, Some(part)));
                     }
-                    _ => answer_request(&self.endpoint, &self.configuration, &envelope),
+                    _ => answer_request(self.config, &self.endpoint, &self.configuration, &envelope),
                 },
                 TransportEvent::Disconnected(peer) => return Ok((peer, None)),
                 TransportEvent::Connected(_) => {}
@@ -231,7 +232,7 @@ pub(super) async fn import_snapshot(
     let (endpoint, events) = start_endpoint(config, signing_key, &configuration).await?;
     let mut peers = BTreeSet::from(configuration.settlement_nodes);
     peers.remove(&endpoint.get_public_key());
-    let mut download = Download { directory, configuration, endpoint, events, progress };
+    let mut download = Download { config, directory, configuration, endpoint, events, progress };
     tokio::select! {
         _ = stop.changed() => Ok(()),
         result = import_from_any(peers, async |peers, rate| download.import_best_offer(peers, rate).await) => result,

@@ -13,7 +13,10 @@ use vireo_protocol::{
 use vireo_runtime::{NodeConfig, Status, StatusRequest};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
-use super::changes::{apply_changes, create_timer, request_changes, request_from_committee};
+use super::{
+    abstention::read_abstention,
+    changes::{apply_changes, create_timer, request_changes, request_from_committee},
+};
 use crate::{PeerMessage, SnapshotPart};
 
 const STANDBY_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +37,12 @@ pub(super) async fn start_endpoint(
 }
 
 /// Answers the requests that need no ledger, and ignores any other message.
-pub(super) fn answer_request(endpoint: &Endpoint, configuration: &Configuration, envelope: &Envelope) {
+pub(super) fn answer_request(
+    config: &NodeConfig,
+    endpoint: &Endpoint,
+    configuration: &Configuration,
+    envelope: &Envelope,
+) {
     if let Ok(LedgerRequest::GetChanges { change_count }) = envelope.decode() {
         endpoint
             .send(Envelope::new(envelope.peer, &LedgerResponse::from_changes(configuration, change_count)));
@@ -43,7 +51,8 @@ pub(super) fn answer_request(endpoint: &Endpoint, configuration: &Configuration,
             request_changes(endpoint, configuration, envelope.peer);
         }
     } else if let Ok(StatusRequest) = envelope.decode() {
-        endpoint.send(Envelope::new(envelope.peer, &Status::new(false, None)));
+        let abstention = read_abstention(&config.data_directory, configuration.get_current_epoch().number);
+        endpoint.send(Envelope::new(envelope.peer, &Status { abstention, ..Status::new(false, None) }));
     } else if let Ok(PeerMessage::GetSnapshotPart { index }) = envelope.decode() {
         endpoint.send(Envelope::new(
             envelope.peer,
@@ -93,7 +102,7 @@ pub(super) async fn stand_by(
                 request_changes(&endpoint, &configuration, envelope.peer);
             }
         } else {
-            answer_request(&endpoint, &configuration, &envelope);
+            answer_request(config, &endpoint, &configuration, &envelope);
         }
     }
 }

@@ -13,7 +13,7 @@ use vireo_protocol::wire::Envelope;
 use vireo_runtime::Abstention;
 
 use super::{
-    Marker, Shared,
+    Shared,
     changes::create_timer,
     consensus::{
         BlockDigest, Certificate, Committee, JOURNAL_BUFFER_BYTES, JOURNAL_PARTITION, Scheme, Vote,
@@ -21,6 +21,7 @@ use super::{
     },
     consensus_clock::ConsensusContext,
     driver::{Event, EventSender},
+    vote_proof::VoteProof,
     vote_registry::{VoteRegistry, identify_vote},
 };
 use crate::{
@@ -31,6 +32,12 @@ use crate::{
 
 const REPORT_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Simplex's journal before Simplex has started.
+pub(super) struct OpenJournal {
+    storage: Journal<ConsensusContext, Artifact<Scheme, BlockDigest>>,
+    summary: JournalSummary,
+}
+
 /// Reads Simplex's journal without starting Simplex, and adds its certificates to `vote_registry`.
 ///
 /// Simplex syncs each vote there before it sends it, so the journal of an intact disk holds every vote that a peer
@@ -39,7 +46,7 @@ pub(super) async fn read_journal(
     context: &ConsensusContext,
     committee: &Committee,
     vote_registry: &VoteRegistry,
-) -> anyhow::Result<JournalSummary> {
+) -> anyhow::Result<OpenJournal> {
     let config = Config {
         partition: JOURNAL_PARTITION.into(),
         compression: None,
@@ -69,25 +76,25 @@ pub(super) async fn read_journal(
             Artifact::Certification(..) => {}
         }
     }
-    replay.finish()?.sync_all().await?;
+    let storage = replay.finish()?.sync_all().await?;
     summary.finalized_view =
         vote_registry.get_highest_finalization().map_or(0, |finalization| finalization.view().get());
-    Ok(summary)
+    Ok(OpenJournal { storage, summary })
 }
 
 /// Lets the node serve once it has caught up, and returns once it may vote.
 pub(super) async fn wait_for_permission(
     shared: &Shared,
-    journal: JournalSummary,
-    lost_votes: &Marker,
+    OpenJournal { storage, summary }: OpenJournal,
+    vote_proof: &VoteProof,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
 ) -> anyhow::Result<()> {
     let epoch = shared.configuration.get_current_epoch();
     let nonce = Digest(rand::random());
     let started_at = Instant::now();
     let get_now_ms = || started_at.elapsed().as_millis() as u64;
-    let mut hold_back = HoldBack::new(journal);
-    if lost_votes.exists() {
+    let mut hold_back = HoldBack::new(summary);
+    if *shared.abstention.lock() == Some(Abstention::LostVotes) {
         tracing::warn!(
             "the disk may lack votes of this node; abstaining until the other nodes finalize a block"
         );
@@ -104,7 +111,7 @@ pub(super) async fn wait_for_permission(
                 }
                 if hold_back.has_lost_vote() && !had_lost_vote {
                     tracing::warn!(peer, "the disk lacks a vote of this node; abstaining from every view that it could have reached");
-                    lost_votes.create()?;
+                    vote_proof.lost_votes.create()?;
                     *shared.abstention.lock() = Some(Abstention::LostVotes);
                 }
             }
@@ -118,7 +125,14 @@ pub(super) async fn wait_for_permission(
             shared.serving.get_or_init(|| tracing::info!(certified_height, "caught up; serving clients"));
         }
         if permission == Permission::Vote {
-            lost_votes.remove()?;
+            if hold_back.has_lost_vote() {
+                // The lost votes are all below this finalization, so with it the journal is complete.
+                let finalization = shared.vote_registry.get_highest_finalization();
+                let finalization = finalization.expect("only a finalization ends an abstention");
+                let view = finalization.view().get();
+                storage.append(view, &Artifact::Finalization(finalization)).await?.0.sync(view).await?;
+                vote_proof.establish(epoch.number)?;
+            }
             *shared.abstention.lock() = None;
             tracing::info!(certified_height, elapsed_ms = get_now_ms(), "joining consensus");
             return Ok(());
@@ -129,6 +143,8 @@ pub(super) async fn wait_for_permission(
 /// Takes the place of consensus in a sealed node: it executes up to the highest finalization that any peer holds.
 pub(super) async fn follow_finalizations(
     shared: &Shared,
+    OpenJournal { summary, .. }: OpenJournal,
+    vote_proof: &VoteProof,
     mut reports: mpsc::Receiver<(NodeIndex, Digest, VoteReport)>,
     events: EventSender,
 ) -> anyhow::Result<()> {
@@ -137,9 +153,13 @@ pub(super) async fn follow_finalizations(
     loop {
         tokio::select! {
             _ = request_timer.tick() => request_reports(shared, Digest::default()),
-            // Only its certificates matter, and those need not be fresh.
-            Some((_, _, report)) = reports.recv() => {
-                shared.vote_registry.verify_report(shared.own_index, report);
+            // Only its certificates and this node's vote matter, and those need not be fresh.
+            Some((peer, _, report)) = reports.recv() => {
+                let own_vote = shared.vote_registry.verify_report(shared.own_index, report).own_vote;
+                if own_vote.is_some_and(|vote| summary.lacks_vote(vote)) && !vote_proof.lost_votes.exists() {
+                    tracing::warn!(peer, "the disk lacks a vote of this node, so the node is no survivor");
+                    vote_proof.lost_votes.create()?;
+                }
             }
         }
         if let Some(finalization) = shared.vote_registry.get_highest_finalization() {

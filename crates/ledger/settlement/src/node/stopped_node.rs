@@ -16,6 +16,7 @@ use super::{
     epochs::LEDGER_DIRECTORY,
     store_writer::OpenStore,
     submission_log::SubmissionLog,
+    vote_proof::VoteProof,
 };
 use crate::{BlockProofs, Recovery, Seal, SealedState, recovery::find_index};
 
@@ -23,6 +24,7 @@ use crate::{BlockProofs, Recovery, Seal, SealedState, recovery::find_index};
 pub struct StoppedNode {
     configuration: Arc<Configuration>,
     signing_key: SigningKey,
+    vote_proof: VoteProof,
     data_directory: PathBuf,
     changes_file: PathBuf,
     _directory_lock: DirectoryLock,
@@ -36,8 +38,10 @@ impl StoppedNode {
             config.name,
             config.role
         );
+        let signing_key = SigningKey::from_secret(&config.load_secret()?);
         Ok(Self {
-            signing_key: SigningKey::from_secret(&config.load_secret()?),
+            vote_proof: VoteProof::new(config, signing_key.get_public_key()),
+            signing_key,
             _directory_lock: config
                 .lock_data_directory()
                 .with_context(|| format!("{} must be stopped", config.name))?,
@@ -61,6 +65,10 @@ impl StoppedNode {
 
     fn get_seal_marker(&self) -> Marker {
         Marker::for_seal(&self.data_directory, self.configuration.get_current_epoch().number)
+    }
+
+    fn has_lost_votes(&self) -> Result<bool> {
+        Ok(!self.vote_proof.verify(self.configuration.get_current_epoch().number)?)
     }
 
     fn open_store(&mut self) -> Result<OpenStore> {
@@ -90,8 +98,7 @@ impl StoppedNode {
     /// Ends the node's voting in its epoch, and states where its ledger ends.
     pub fn seal(mut self, is_loss_accepted: bool) -> Result<Seal> {
         let OpenStore { store, .. } = self.open_store()?;
-        let (index, has_lost_votes) =
-            (self.find_index()?, Marker::for_lost_votes(&self.data_directory).exists());
+        let (index, has_lost_votes) = (self.find_index()?, self.has_lost_votes()?);
         ensure!(
             is_loss_accepted || !has_lost_votes,
             "the disk of node {index} is restored, wiped or rolled back, so the node is no survivor; replace it, or pass --accept-loss"
@@ -119,9 +126,8 @@ impl StoppedNode {
             recovery.survivors
         );
         ensure!(self.is_sealed(), "node {index} is not sealed");
-        let lost_votes = Marker::for_lost_votes(&self.data_directory);
         ensure!(
-            !lost_votes.exists() || recovery.permits_restored_nodes(),
+            !self.has_lost_votes()? || recovery.permits_restored_nodes(),
             "the disk of node {index} has been restored since its seal, so the node is no survivor"
         );
         let (executed, proofs) = (store.store.get_executed_header(), recovery.create_block());
@@ -146,7 +152,7 @@ impl StoppedNode {
                 headers.push(self.execute_block(&mut store.store, proofs)?);
             }
             // The next epoch builds on a header that this disk is the first to hold, so the node has no vote in it.
-            lost_votes.remove()?;
+            self.vote_proof.establish(recovery.parent.epoch)?;
         }
         recovery.sign_headers(&headers, index, &self.signing_key)
     }

@@ -42,6 +42,8 @@ impl Committee {
             write_key_file(committee.create_config(index).key_file, &create_node_secret(index)).unwrap();
         }
         for index in survivors {
+            let key = create_node_key(index).get_public_key();
+            Marker::new(committee.create_config(index).get_first_start_file(&key)).create().unwrap();
             (0..2).for_each(|_| committee.execute_block(index, None));
         }
         committee
@@ -155,6 +157,8 @@ fn refuse_a_proposal_from_too_few_restored_or_differing_survivors() {
     assert_refusal(committee.propose_recovery(0..8, false), "holds no ledger");
     Marker::for_lost_votes(&committee.create_config(6).data_directory).create().unwrap();
     assert_refusal(committee.propose_recovery(0..7, false), "node 6 is restored");
+    committee.execute_block(7, None);
+    assert_refusal(committee.propose_recovery(7..8, false), "node 7 is restored");
     committee.execute_block(5, Some(create_top_up(3)));
     assert_refusal(committee.propose_recovery(0..6, false), "node 5: height 3");
     assert_eq!(committee.propose_recovery(0..5, true).unwrap().parent.height, 2);

@@ -9,7 +9,7 @@ use vireo_protocol::{
 };
 
 pub const EXPIRY_MS: u64 = 3_600_000;
-const OPERATOR_INDEX: usize = 49;
+pub const OPERATOR_INDEX: usize = 49;
 const BOND_ISSUER_INDEX: usize = 50;
 /// The key of the account that [`create_top_up`] credits.
 pub const ACCOUNT_INDEX: usize = 51;

@@ -4,6 +4,7 @@ mod byzantine;
 mod epochs;
 mod fixtures;
 mod halt_observer;
+mod lost_disks;
 mod network;
 mod peer_link;
 mod readiness;

@@ -29,10 +29,12 @@ use vireo_protocol::{
     wire::{Envelope, Message},
 };
 use vireo_runtime::{
-    Addresses, NodeConfig, Status, StatusRequest, SystemClock, WallClock, raise_open_file_limit, write_json,
-    write_key_file,
+    Addresses, JOURNAL_DIRECTORY, NodeConfig, Status, StatusRequest, SystemClock, WallClock,
+    raise_open_file_limit, write_json, write_key_file,
 };
-use vireo_settlement::{PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, needs_proofs, run_settlement_node_until};
+use vireo_settlement::{
+    Marker, PENDING_DIRECTORY, PROOFS_DIRECTORY, Pack, needs_proofs, run_settlement_node_until,
+};
 use vireo_store::{Store, StoreOptions};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
@@ -149,6 +151,7 @@ impl Network {
             let auditor_keys = vec![create_node_key(CLIENT_KEY_INDEX).get_public_key()];
 let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap() };
             write_key_file(&config.key_file, &create_node_secret(index)).unwrap();
+            Marker::new(config.get_first_start_file(&key)).create().unwrap();
             Node { key, config, clock: Arc::default(), is_replaced: false, running: None }
         });
         let nodes: Vec<_> = nodes.collect();
@@ -205,6 +208,14 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
 
     fn get_backup_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("{index}.backup"))
+    }
+
+    /// Keeps the data of stopped node `index` for [`Self::roll_back_disk`], and leaves an empty mount point.
+    pub fn unmount_disk(&self, index: usize) {
+        let directory = &self.nodes[index].config.data_directory;
+        fs::rename(directory, self.get_backup_directory(index))
+            .and_then(|()| fs::create_dir(directory))
+            .unwrap();
     }
 
     pub fn wipe_disk(&self, index: usize) {
@@ -355,7 +366,11 @@ let config = NodeConfig { auditor_keys, ..NodeConfig::load(config_file).unwrap()
     pub fn move_disk(&self, index: usize, spare_index: usize) {
         let [source, destination] =
             [index, spare_index].map(|index| &self.nodes[index].config.data_directory);
-        fs::rename(source, destination).unwrap();
+        for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+            if entry.file_name() != JOURNAL_DIRECTORY {
+                fs::rename(entry.path(), destination.join(entry.file_name())).unwrap();
+            }
+        }
     }
 
     /// Calls `attempt` until it returns a value.
