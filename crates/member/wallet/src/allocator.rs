@@ -56,8 +56,8 @@ pub struct SplitId {
 pub enum Allocation<H> {
     /// `inputs` cover every need of `holder`, until [`Allocator::release`] or until the ledger spends one of them.
     Granted { holder: H, inputs: Vec<GroupId> },
-    /// The request has ended: certified trades and ledger events have spent so much of what the account had received
-    /// by the request's arrival that one of its minimums does not remain. Notes that are only held never cause this.
+    /// The request has ended: the present holding, without its certified trades, is below one of its minimums. Notes that
+    /// are only held never cause this.
     Insufficient { holder: H },
     /// The caller must pay `inputs` to the account itself as `amounts`, or else call [`Allocator::cancel_split`].
     Split { id: SplitId, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
@@ -360,9 +360,8 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         for holder in self.pools.entry(asset).or_default().take_unchecked_holders() {
             let Request { ticket, parts, proceeds_multiple, .. } = &self.requests[&holder];
             let list_parts = || parts.iter().map(|part| (part, &self.pools[&part.need.asset]));
-            let is_insufficient = list_parts().any(|(Part { need, credited_total, .. }, pool)| {
-                !pool.is_covered(need, 0) && pool.get_outflow() + u128::from(need.minimum) > *credited_total
-            });
+            let is_insufficient =
+                list_parts().any(|(part, pool)| pool.get_uncertified_total() < part.need.minimum.into());
             let is_admitted = list_parts().all(|(Part { need, credited_total, .. }, pool)| {
                 let later_proceeds = pool.get_credited_total() - credited_total;
                 let margin = later_proceeds.min(u128::from(need.amount) * u128::from(*proceeds_multiple));

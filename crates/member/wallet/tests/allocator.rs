@@ -117,7 +117,7 @@ fn restore_the_uncertified_total_after_a_certified_trade_has_failed() {
 }
 
 #[test]
-fn keep_no_request_waiting_for_a_series_of_small_proceeds() {
+fn refuse_no_request_that_later_proceeds_keep_covered() {
     let mut account = Account::new(&[100]);
     account.request_amount(1, 60);
     account.request_amount(2, 80);
@@ -126,7 +126,9 @@ fn keep_no_request_waiting_for_a_series_of_small_proceeds() {
     account.replace_notes(ASSET, &[], &[20]);
 
     // The total is then 90, of which 30 are committed.
-    assert_eq!(account.replace_notes(ASSET, &[0], &[40]), [Insufficient(2)]);
+    assert_eq!(account.replace_notes(ASSET, &[0], &[40]), []);
+    assert_eq!(account.request_amount(4, 5), [], "a later request has overtaken it");
+    assert_eq!(account.release_holder(3)[0], Granted(2, vec![3, 1, 2]));
 }
 
 #[test]
@@ -141,7 +143,8 @@ fn leave_later_proceeds_to_small_awards_while_a_large_one_is_uncovered() {
     let outcomes = account.replace_notes(ASSET, &[], &[10, 10, 780]);
 
     assert_eq!(outcomes[..2], [Granted(3, vec![1]), Granted(4, vec![2])]);
-    assert_eq!(account.certify_holder(1), [Insufficient(2)]);
+    assert_eq!(account.certify_holder(1), []);
+    assert_eq!(account.certify_holder(3), [Insufficient(2)]);
 }
 
 #[test]

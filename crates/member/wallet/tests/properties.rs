@@ -22,8 +22,7 @@ struct Model {
     reserved_groups: BTreeSet<GroupId>,
     /// What trades have spent of each asset so far, certified ones included.
     outflows: BTreeMap<AssetId, u128>,
-    /// Each need with the outflow beyond which the holding at its arrival lacks its minimum.
-    waiting_needs: BTreeMap<u32, Vec<(Need, u128)>>,
+    waiting_needs: BTreeMap<u32, Vec<Need>>,
     /// The needs and inputs of each holder, and whether it is certified.
     grants: BTreeMap<u32, (Vec<Need>, Vec<GroupId>, bool)>,
     splits: Vec<(SplitId, AssetId, Vec<GroupId>, Vec<u64>)>,
@@ -70,6 +69,15 @@ impl Model {
         inputs.iter().map(|group| self.notes[group]).filter(|note| note.0 == asset).map(|note| note.1).sum()
     }
 
+    /// Returns the total of the notes of `asset`, less what certified trades are about to spend.
+    fn sum_uncertified_notes(&self, asset: AssetId) -> u128 {
+        let notes = self.notes.values().filter(|note| note.0 == asset);
+        let certified_needs = self.grants.values().filter(|grant| grant.2).flat_map(|grant| &grant.0);
+        let minimums =
+            certified_needs.filter(|need| need.asset == asset).map(|need| u128::from(need.minimum));
+        notes.map(|note| u128::from(note.1)).sum::<u128>() - minimums.sum::<u128>()
+    }
+
     fn add_request(&mut self, holder: u32, max_amount: u64) {
         let first_index = self.rng.random_range(0..3);
         let assets = &ASSETS[first_index..=self.rng.random_range(first_index..3)];
@@ -81,11 +89,7 @@ impl Model {
         let request =
             if holder.is_multiple_of(2) { Allocator::request } else { Allocator::request_for_award };
         if request(&mut self.allocator, holder, &needs).is_ok() {
-            let add_bound = |need: Need| {
-                let total = self.allocator.get_uncertified_total(&need.asset);
-                (need, self.outflows[&need.asset] + total - u128::from(need.minimum))
-            };
-            self.waiting_needs.insert(holder, needs.into_iter().map(add_bound).collect());
+            self.waiting_needs.insert(holder, needs);
         }
     }
 
@@ -136,8 +140,7 @@ impl Model {
         match allocation {
             Allocation::Granted { holder, inputs } => {
                 self.reserve_inputs(&inputs);
-                let needs: Vec<_> =
-                    self.waiting_needs.remove(&holder).unwrap().iter().map(|(need, _)| *need).collect();
+                let needs = self.waiting_needs.remove(&holder).unwrap();
                 for need in &needs {
                     // Only a request that the holding at its arrival no longer covers may get less than its amount.
                     let is_ample = self.outflows[&need.asset] == 0
@@ -155,7 +158,8 @@ impl Model {
             }
             Allocation::Insufficient { holder } => {
                 let needs = self.waiting_needs.remove(&holder).unwrap();
-                let is_spent = needs.iter().any(|(need, bound)| self.outflows[&need.asset] > *bound);
+                let is_spent =
+                    needs.iter().any(|need| self.sum_uncertified_notes(need.asset) < need.minimum.into());
                 assert!(is_spent, "holder {holder} is funded, with seed {seed}");
                 self.insufficient_count += 1;
             }
@@ -208,7 +212,7 @@ fn stop_merging_and_splitting_while_the_other_holders_keep_their_notes() {
     assert_eq!(model.allocator.advance().len(), 1_000);
     let need = Need::new(ASSETS[2], 1_900_000);
     model.allocator.request(1_000, &[need]).unwrap();
-    model.waiting_needs.insert(1_000, vec![(need, 0)]);
+    model.waiting_needs.insert(1_000, vec![need]);
 
     for _ in 0..100 {
         model.run_step(0.0, false);

@@ -120,11 +120,6 @@ impl<H: Copy> NotePool<H> {
         self.credited_total
     }
 
-    /// Returns how much of the credited total the ledger has spent, or certified trades are about to.
-    pub fn get_outflow(&self) -> u128 {
-        self.credited_total - self.get_uncertified_total()
-    }
-
     pub fn get_uncertified_total(&self) -> u128 {
         self.notes.get_total() - self.certified_total
     }
