@@ -112,6 +112,15 @@ impl Match<'_> {
 }
 
 impl Request {
+    /// Returns the earliest award deadline with which a quote can win a correct client's attempt.
+    pub fn compute_min_quote_expiry_ms(&self) -> u64 {
+        let expiry_ms = self.authorization.body.expiry_ms;
+        let full_expiry_ms = expiry_ms.saturating_add(self.terms.expiry_reduction_ms.into());
+        let margin_ms = crate::timing::ATTEMPT_MARGIN_MS - crate::timing::REQUIRED_QUOTE_MARGIN_MS
+            + u64::from(self.terms.quote_expiry_reduction_ms);
+        full_expiry_ms.saturating_sub(margin_ms).min(expiry_ms)
+    }
+
     /// Returns the cash of each line at `prices`, or `None` if their total exceeds [`crate::MAX_AMOUNT`].
     ///
     /// The bound on the total keeps the difference between two packages' net cash below 2^64.

@@ -34,8 +34,10 @@ pub struct RequestTerms {
     pub market_sequence: u32,
     /// How much earlier the attempt expires than one with the full lifetime. With its expiry, it shows when it was signed.
     ///
-    /// Stored requests of earlier releases have 0 here, as the upper half of a 64-bit `market_sequence`.
-    pub expiry_reduction_ms: u32,
+    /// It saturates. Stored requests of earlier releases have 0 here and in the next field, as the upper bytes of a wider one.
+    pub expiry_reduction_ms: u16,
+    /// How much earlier than usual a quote may expire. It is 0 unless the order accepts a price that ends so early.
+    pub quote_expiry_reduction_ms: u16,
     /// Fresh for each attempt. It determines the blindings of the quantities and the accrued interest.
     pub request_secret: Secret,
     /// The digest of the [`AuctionTerms`], which dealers do not see.

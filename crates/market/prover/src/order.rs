@@ -64,7 +64,9 @@ pub struct UnsignedOrder<'a> {
     /// See [`AuctionTerms::collar_published_unix_ms`].
     pub collar_published_unix_ms: Option<u64>,
     /// See [`RequestTerms::expiry_reduction_ms`].
-    pub expiry_reduction_ms: u32,
+    pub expiry_reduction_ms: u16,
+    /// See [`RequestTerms::quote_expiry_reduction_ms`].
+    pub quote_expiry_reduction_ms: u16,
     /// Both must be pseudorandom and new for each attempt.
     pub client_secret: Secret,
     pub request_secret: Secret,
@@ -127,6 +129,7 @@ pub fn create_order_with_salt(
         date_bound,
         collar_published_unix_ms: None,
         expiry_reduction_ms: 0,
+        quote_expiry_reduction_ms: 0,
         client_secret: Secret::generate(rng),
         request_secret: Secret::generate(rng),
     };
@@ -167,6 +170,7 @@ fn create_terms<'a>(market: &Market, order: UnsignedOrder<'a>) -> Result<Uncommi
         date_bound,
         collar_published_unix_ms,
         expiry_reduction_ms,
+        quote_expiry_reduction_ms,
         client_secret,
         request_secret,
     } = order;
@@ -202,6 +206,7 @@ fn create_terms<'a>(market: &Market, order: UnsignedOrder<'a>) -> Result<Uncommi
         settlement_date,
         market_sequence: market_sequence.try_into().expect("a market has under 2^32 updates"),
         expiry_reduction_ms,
+        quote_expiry_reduction_ms,
         request_secret,
         auction_digest: auction_terms.compute_digest(),
     };

@@ -192,20 +192,26 @@ impl Prices {
         Ok(received.state.map(Reply::Quote))
     }
 
-    /// Returns the id of the sent price whose order and terms are those of `order`, unless it has expired by `now_ms`.
+    /// Returns the id of the sent price whose order and terms are those of `order`, unless it has expired by `now_ms` or
+    /// ends too early to win that order.
     fn find_price(&self, now_ms: u64, dealer: AccountIndex, order: &Request) -> Option<Digest> {
         let (authorization, terms) = (&order.authorization.body, &order.terms);
         let request_id = *self
             .request_ids
             .get(&(dealer, authorization.client))?
             .get(&authorization.compute_tag_digest())?;
-        let ReceivedRequest { request, state, local_expiry_ms, .. } = &self.requests[&request_id];
+        let ReceivedRequest { request, state, offer, local_expiry_ms, .. } = &self.requests[&request_id];
         let lines = authorization.lines.iter().map(|line| line.assets.side).zip(&terms.lines);
         let has_equal_terms = !authorization.is_netted
             && request.settlement_date == terms.settlement_date
             && lines.eq(request.lines.iter().map(|(side, line)| (*side, line)));
-        (has_equal_terms && *state == Some(QuoteState::Sent) && now_ms < *local_expiry_ms)
-            .then_some(request_id)
+        let can_win = now_ms < *local_expiry_ms && offer.expiry_ms >= order.compute_min_quote_expiry_ms();
+        (has_equal_terms && *state == Some(QuoteState::Sent) && can_win).then_some(request_id)
+    }
+
+    /// Returns the ledger time at which the price `request_id` ends, as its client has it.
+    pub fn get_expiry_ms(&self, request_id: &Digest) -> u64 {
+        self.requests[request_id].offer.expiry_ms
     }
 
     pub fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {

@@ -696,3 +696,40 @@ fn show_a_price_whose_request_alone_was_delayed_although_a_rivals_price_is_short
         });
     });
 }
+
+#[test]
+fn trade_each_price_that_is_accepted_late_in_its_validity() {
+    for delay_ms in (3_500..=3_900).step_by(50) {
+        let mut fixture = Fixture::new_funded(delay_ms);
+        request_prices(&mut fixture, "a");
+        fixture.prices.clear();
+        // Ledger time then trails the local clock, so the two give the price different remaining lifetimes.
+        fixture.committee.set_halted(true);
+        fixture.run_for(delay_ms / 2);
+        fixture.committee.set_halted(false);
+        fixture.run_for(delay_ms / 2);
+
+        assert_eq!(accept_price(&mut fixture, "a", DEALERS[1]), Ok(()), "delay_ms {delay_ms}");
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
+
+#[test]
+fn give_the_best_quote_to_an_order_with_the_id_of_an_expiring_price() {
+    for (delay_ms, is_client_restarted) in [(1_000, false), (3_600, false), (4_200, false), (3_600, true)] {
+        let mut fixture = Fixture::new_funded(15);
+        let limits = DealerLimits { quote_lifetime_ms: Some(30_000), ..Default::default() };
+        let call = Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits };
+        fixture.send_call(DEALERS[0], call).unwrap();
+        request_prices(&mut fixture, "a");
+        if is_client_restarted {
+            fixture.simulation.restart_node(get_gateway(CLIENT));
+        }
+        fixture.run_for(delay_ms);
+
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+        fixture.wait_for_settlement("a", DEALERS[1]);
+    }
+}
