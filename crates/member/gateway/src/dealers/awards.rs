@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     accounts::ReservationId,
-    api::QuoteState,
+    api::{OrderAlias, QuoteState},
     context::Context,
     log::LogRecord,
     quote_records::{Answer, AnswerRecord, QuoteKey, QuoteRecord, RequestId},
@@ -112,8 +112,9 @@ impl Dealers {
     ) {
         let ((order_digest, dealer), order) = (key, &request.authorization.body);
         let budget_key = (sender, context.accounts[dealer].keys.get_account());
+        let order_alias = OrderAlias::derive(&context.accounts[dealer].keys.viewing_key, order);
         if quote.award_deadline_ms <= context.estimate_ledger_time_ms()
-            || self.traded_requests.contains(dealer, order)
+            || self.traded_requests.contains(dealer, order, order_alias)
             || !self.forgery_budgets.has_token(context.now_ms, &budget_key, FORGERY_BUDGET)
         {
             return;

@@ -1,21 +1,22 @@
 //! Limits what one client can learn from a dealer, or cost it, without trading.
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::collections::{BTreeSet, VecDeque, hash_map::Entry};
 
 use foldhash::{HashMap, HashSet};
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::{
-    RequestLine,
-    timing::{BOUNDARY_PERIOD_MS, EXPIRY_TOLERANCE_MS, UNFILLED_PERIOD_MS},
+    Request, RequestLine,
+    timing::{AWARD_WINDOW_MS, BOUNDARY_PERIOD_MS, EXPIRY_TOLERANCE_MS, UNFILLED_PERIOD_MS},
 };
-use vireo_protocol::{AssetId, Nullifier, limits::DECISION_WEAK_QUORUM};
+use vireo_protocol::{AssetId, Nullifier, Party, limits::DECISION_WEAK_QUORUM};
 use vireo_runtime::{Budget, Budgets};
 
 use crate::{accounts::AccountIndex, context::Context, refusals::RefusalHistory};
 
 /// The requests of one client that are not admitted, and still get a decline of their own.
 pub(super) const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: UNFILLED_PERIOD_MS };
-/// How many different unfilled requests of one client may need about as much of an asset as the dealer holds.
+/// How many different requests of one client may need about as much of an asset as the dealer holds, and neither trade nor
+/// lose without an award.
 const MAX_BOUNDARY_REQUESTS: usize = 4;
 /// Past this count, the oldest nullifier that the ledger has refused as a duplicate is dropped.
 const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
@@ -26,6 +27,9 @@ pub(super) type Pair = (AccountIndex, PublicKey);
 #[derive(Default)]
 pub(super) struct ClientLimits {
     unfilled_requests: Budgets<Pair>,
+    /// The local time at which each shown request can get no further award, with its pair's match count at its arrival.
+    open_requests: VecDeque<(u64, Pair, u64)>,
+    match_counts: HashMap<Pair, u64>,
     refusals: RefusalHistory<Pair>,
     logged_declines: Budgets<Pair>,
     /// The awards of each decision node whose fundings have led to no trade.
@@ -38,8 +42,8 @@ pub(super) struct ClientLimits {
     duplicate_times: HashMap<Nullifier, u64>,
     /// The keys of `duplicate_times`, oldest first.
     duplicate_queue: VecDeque<Nullifier>,
-    /// The digests of the lines of each pair's boundary requests for an asset.
-    boundary_requests: HashMap<(Pair, AssetId), Vec<Digest>>,
+    /// The number of each pair's boundary requests for an asset, by the digest of their lines.
+    boundary_requests: HashMap<(Pair, AssetId), HashMap<Digest, usize>>,
     /// When each entry of `boundary_requests` is removed, oldest first.
     boundary_expiries: VecDeque<(u64, (Pair, AssetId))>,
 }
@@ -90,14 +94,38 @@ impl ClientLimits {
         self.logged_declines.try_spend_tokens(now_ms, pair, DECLINE_BUDGET, 1)
     }
 
-    /// A request counts from its arrival, so that the budget does not show whether or when the dealer declined it.
+    /// Requests that were open together can exceed the budget. The debt is at most what one period refills.
     pub fn record_unfilled_request(&mut self, context: &Context, pair: Pair) {
-        self.unfilled_requests.spend_tokens(context.now_ms, pair, get_unfilled_budget(context, pair.0), 1);
+        let Budget { capacity, period_ms } = get_unfilled_budget(context, pair.0);
+        let budget_with_debt = Budget { capacity: 2 * capacity, period_ms: 2 * period_ms };
+        self.unfilled_requests.try_spend_tokens(context.now_ms, pair, budget_with_debt, 1);
+    }
+
+    /// The request counts as unfilled at its award deadline, unless the pair has a match first. That time is fixed, so that
+    /// the budget does not show whether or when the dealer declined it.
+    pub fn record_open_request(&mut self, context: &Context, pair: Pair) {
+        let end_ms = context.now_ms + context.market.quote_timeout_ms + AWARD_WINDOW_MS;
+        self.open_requests.push_back((end_ms, pair, self.get_match_count(pair)));
+    }
+
+    pub fn count_ended_requests(&mut self, context: &Context) {
+        while let Some((_, pair, match_count)) =
+            self.open_requests.pop_front_if(|(end_ms, ..)| *end_ms <= context.now_ms)
+        {
+            if match_count == self.get_match_count(pair) {
+                self.record_unfilled_request(context, pair);
+            }
+        }
+    }
+
+    fn get_match_count(&self, pair: Pair) -> u64 {
+        self.match_counts.get(&pair).copied().unwrap_or(0)
     }
 
     /// A match already restores the budget, so that a slow ledger does not exhaust it. One that fails is a refusal.
     pub fn record_match(&mut self, pair: Pair) {
         self.unfilled_requests.refill_bucket(&pair);
+        *self.match_counts.entry(pair).or_default() += 1;
     }
 
     /// `members` are the decision nodes that have awarded the quote.
@@ -113,9 +141,24 @@ impl ClientLimits {
         self.trusted_clients.insert(pair);
         members.iter().for_each(|member| self.failed_awards.record_trade((*member, pair)));
         for key in assets.map(|asset| (pair, asset)) {
-            if let Some(digests) = self.boundary_requests.get_mut(&key) {
-                let traded_digest = compute_lines_digest(lines);
-                digests.retain(|digest| *digest != traded_digest);
+            if let Some(counts) = self.boundary_requests.get_mut(&key) {
+                counts.remove(&compute_lines_digest(lines));
+            }
+        }
+    }
+
+    /// Records a quote that has ended without an award, and so was no free test of the holding.
+    pub fn record_lost_quote(&mut self, pair: Pair, request: &Request) {
+        let lines = request.authorization.body.lines.iter();
+        let assets = BTreeSet::from_iter(lines.map(|line| line.assets.select_leg(Party::Dealer, (), ()).0));
+        for asset in assets {
+            if let Some(counts) = self.boundary_requests.get_mut(&(pair, asset))
+                && let Entry::Occupied(mut count) = counts.entry(compute_lines_digest(&request.terms.lines))
+            {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    count.remove();
+                }
             }
         }
     }
@@ -180,10 +223,11 @@ impl ClientLimits {
         if matches!(entry, Entry::Vacant(_)) {
             self.boundary_expiries.push_back((now_ms + BOUNDARY_PERIOD_MS, *entry.key()));
         }
-        let (digests, digest) = (entry.or_default(), compute_lines_digest(lines));
-        if !digests.contains(&digest) && digests.len() < MAX_BOUNDARY_REQUESTS {
-            digests.push(digest);
+        let (counts, digest) = (entry.or_default(), compute_lines_digest(lines));
+        let is_admitted = counts.contains_key(&digest) || counts.len() < MAX_BOUNDARY_REQUESTS;
+        if is_admitted {
+            *counts.entry(digest).or_default() += 1;
         }
-        digests.contains(&digest)
+        is_admitted
     }
 }

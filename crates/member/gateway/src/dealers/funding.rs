@@ -356,11 +356,10 @@ impl Reservations {
     /// Frees the notes that lack a certificate for too long, and those that a waiting award may preempt.
     pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64) {
         let Some(lateness_ms) = now_ms.checked_sub(self.next_check_ms) else { return };
+        let previous_check_ms = self.next_check_ms.saturating_sub(HOLD_CHECK_INTERVAL_MS);
         self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
-        // A gateway that has missed its timer first reads the reports that wait in its sockets.
-        if lateness_ms > HOLD_CHECK_INTERVAL_MS {
-            return;
-        }
+        // A gateway that has missed its timer has yet to read the reports that have arrived since its previous check.
+        let now_ms = if lateness_ms > HOLD_CHECK_INTERVAL_MS { previous_check_ms } else { now_ms };
         let waiting_members = self.check_waiting_awards(now_ms);
         let exhausted_holdings = std::mem::take(&mut self.exhausted_holdings);
         let mut preempted_sources = BTreeSet::new();

@@ -124,6 +124,7 @@ impl Dealers {
                 .retain(|inbound| ledger_time_ms < inbound.request.authorization.body.expiry_ms);
             self.handle_market_change(context);
         }
+        self.client_limits.count_ended_requests(context);
         self.spawn_verification_jobs(context);
         self.reservations.check_holds(&mut context.accounts, context.now_ms);
         self.apply_funding_actions(context);

@@ -64,10 +64,17 @@ fn compute_quantity_digest(quantities: impl Iterator<Item = Commitment>) -> Dige
 }
 
 impl TradedRequests {
-    pub fn contains(&self, dealer: AccountIndex, order: &OrderAuthorization) -> bool {
+    /// Returns whether `dealer` has traded some attempt at `order`, which it knows as `order_alias`.
+    pub fn contains(
+        &self,
+        dealer: AccountIndex,
+        order: &OrderAuthorization,
+        order_alias: OrderAlias,
+    ) -> bool {
         let keys = &self.unknown_quotes.keys;
-        !keys.is_empty()
-            && keys.contains(&(dealer, compute_quantity_digest(order.lines.iter().map(|line| line.quantity))))
+        let quantities = order.lines.iter().map(|line| line.quantity);
+        self.order_aliases.keys.contains(&order_alias)
+            || (!keys.is_empty() && keys.contains(&(dealer, compute_quantity_digest(quantities))))
     }
 
     fn insert_trade(&mut self, dealer: AccountIndex, effects: &TradeEffects) {
@@ -97,13 +104,10 @@ impl Dealers {
                 && open.reports.get_or_insert_default().record_signer(sender)
             {
                 open.credit.iter_mut().for_each(|hold| hold.liable_member = None);
-                let (reservation, pair, order_alias) =
-                    (open.reservation, open.get_pair(dealer), open.order_alias);
+                let (reservation, pair) = (open.reservation, open.get_pair(dealer));
                 self.client_limits.record_match(pair);
                 if let Some(id) = reservation {
-                    // The ledger refuses a further attempt at a traded order, unless it has rejected that claim.
-                    let is_expected = self.client_limits.is_trusted(pair)
-                        && !self.traded_requests.order_aliases.keys.contains(&order_alias);
+                    let is_expected = self.client_limits.is_trusted(pair);
                     self.reservations.record_certificate(&mut context.accounts, id, is_expected);
                 }
             }
@@ -274,6 +278,10 @@ impl Dealers {
         for (_, event, ending) in events.into_iter().filter(|(due_ms, ..)| *due_ms <= ledger_time_ms) {
             if let QuoteAction::Report(state) = self.quotes[&key].apply_event(event) {
                 self.release_notes(context, key, ending);
+                let open = &self.quotes[&key];
+                if state == QuoteState::Lost && open.awarders.is_empty() {
+                    self.client_limits.record_lost_quote(open.get_pair(key.1), &open.request);
+                }
                 if is_exclusive || state == QuoteState::Expired {
                     self.report_state(context, key, state, Vec::new());
                 }

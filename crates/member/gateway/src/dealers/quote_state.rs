@@ -110,7 +110,7 @@ impl Stage {
             (Quoted | Reserving | Funding | Shortfall | Lost, Event::Trade) => {
                 (MatchedWithoutRecord, Action::Report(QuoteState::Matched))
             }
-            (Shown | Responding, Event::Trade) => (Superseded, Action::ReleaseNotes),
+            (Shown | Responding, Event::Trade | Event::OtherTrade) => (Superseded, Action::ReleaseNotes),
             (Quoted | Reserving | Funding | Funded, Event::OtherTrade) => {
                 (Superseded, Action::Report(QuoteState::Expired))
             }

@@ -1,5 +1,7 @@
 //! A dealer's gateway funds each award once, and neither a restart nor lying members make it contradict itself.
 
+mod unfilled_requests;
+
 use std::{cell::RefCell, rc::Rc};
 
 use vireo_crypto::{Digest, PublicKey};
@@ -270,11 +272,12 @@ fn contradict_no_decline_of_a_two_path_request_that_is_admitted_later() {
         fixture.send_call(DEALER, Call::SetDealerLimits { member: parse_member(DEALER), limits }).unwrap();
     };
     set_limit(&mut fixture, 1);
-    let orders = [(); 2].map(|()| client.sign_order(&mut fixture, MILLION));
-    for order in &orders {
-        send_request(&mut fixture, order, get_decision_node(0, 0));
-        fixture.run_for(100);
-    }
+    let orders = [fixture.network.market.quote_timeout_ms + AWARD_WINDOW_MS + 100, 100].map(|delay_ms| {
+        let order = client.sign_order(&mut fixture, MILLION);
+        send_request(&mut fixture, &order, get_decision_node(0, 0));
+        fixture.run_for(delay_ms);
+        order
+    });
 
     restart_gateway(&mut fixture);
     send_request(&mut fixture, &orders[1], get_decision_node(1, 0));
@@ -696,8 +699,8 @@ fn take_no_certified_attempt_at_a_rivals_traded_order_as_spent() {
     check_quote_after_certified_repeat(DEALERS[0]);
 }
 
-/// An order trades with `winner`, and a further attempt at it is then certified with [`DEALER`], whose holding covers
-/// only one of that attempt and the next order.
+/// An order trades with `winner`, and a further attempt at it is then awarded to [`DEALER`] and reported as won. That
+/// dealer's holding covers only one of that attempt and the next order.
 fn check_quote_after_certified_repeat(winner: &'static str) {
     let mut fixture = Fixture::new_funded(1);
     let first_quantity = if winner == DEALER { MILLION } else { 4 * MILLION };
@@ -724,17 +727,74 @@ fn check_quote_after_certified_repeat(winner: &'static str) {
     request_and_award(&mut fixture, &repeat, get_decision_node(venue, 0));
     let wins = ToMember::Wins(vec![(digest, derive_test_key(DEALER))]);
     (0..3).for_each(|index| send_to_dealer(&mut fixture, get_decision_node(venue, index), &wins));
-    assert!(get_reserved_amount(&mut fixture) > 0, "the repeat was not funded");
+    assert_eq!(get_reserved_amount(&mut fixture) > 0, winner != DEALER, "whether the repeat is funded");
     let state_count = fixture.list_quote_states(DEALER).len();
     let messages = record_messages(&mut fixture);
 
     fixture.submit_order(&create_order("b", 4 * MILLION, Mode::Proven)).unwrap();
     fixture.run_for(500);
 
-    assert_eq!(fixture.list_quote_states(DEALER)[state_count..], [], "the quote has ended");
+    // A funded repeat holds the dealer's notes, so the next award waits.
+    let expected_states = Vec::from_iter((winner == DEALER).then_some(QuoteState::Matched));
+    assert_eq!(fixture.list_quote_states(DEALER)[state_count..], expected_states);
     assert!(
         matches!(messages.borrow().responses[..], [(_, Response::Quote(..)), ..]),
         "the dealer has not quoted"
     );
-    assert_eq!(fixture.count_trades(), 2, "a worse quote has won");
+    assert_eq!(fixture.count_trades(), 2 + expected_states.len(), "a worse quote has won");
+}
+
+#[test]
+fn release_uncertified_notes_although_every_check_of_the_holds_is_late() {
+    let (mut fixture, mut client, messages) = create_fixture();
+    for index in [5, 6] {
+        client.lock_notes(&mut fixture, HOLDING, get_decision_node(0, index));
+    }
+
+    for _ in 0..8 {
+        fixture.simulation.pause_node(get_gateway(DEALER));
+        fixture.run_for(250);
+        fixture.simulation.resume_node(get_gateway(DEALER));
+        fixture.run_for(50);
+    }
+
+    assert_eq!(messages.borrow().fundings.len(), 2, "the second award still waits");
+}
+
+#[test]
+fn fund_no_attempt_at_an_order_whose_trade_the_dealer_has_read() {
+    for is_requested_before_trade in [true, false] {
+        let (mut fixture, mut client, messages) = create_fixture();
+        fixture.is_instructing = false;
+        let order = client.sign_order(&mut fixture, MILLION);
+        fixture.send_to_coordinator(0, &order);
+        fixture.run_until(|fixture| !fixture.withheld_batches.is_empty());
+        let (repeat, member) =
+            (client.sign_attempt(&mut fixture, MILLION, "110", 1), get_decision_node(1, 0));
+        if is_requested_before_trade {
+            let prices = std::mem::take(&mut fixture.prices);
+            send_request(&mut fixture, &repeat, member);
+            fixture.run_until(|fixture| count_requests(fixture, DEALER) == 2);
+            fixture.prices = prices;
+        }
+        let (_, batch) = fixture.withheld_batches.remove(0);
+        fixture.submit_batch(batch);
+        fixture.run_until(|fixture| fixture.list_quote_states(DEALER) == [QuoteState::Matched]);
+        messages.take();
+
+        if is_requested_before_trade {
+            let request_id = fixture.events.iter().rev().find_map(|event| match &event.kind {
+                EventKind::Request(request) => Some(request.request_id),
+                _ => None,
+            });
+            let prices = vec![fixture.get_bond().parse_price("99.5").unwrap()];
+            let (member, request_id) = (parse_member(DEALER), request_id.unwrap());
+            _ = fixture.send_call(DEALER, Call::Quote { member, request_id, prices, lifetime_ms: None });
+        }
+        request_and_award(&mut fixture, &repeat, member);
+
+        let SentMessages { responses, fundings } = messages.take();
+        assert_eq!(fundings, [], "is_requested_before_trade {is_requested_before_trade}");
+        assert!(!responses.is_empty() && responses.iter().all(|(_, response)| response.as_quote().is_none()));
+    }
 }

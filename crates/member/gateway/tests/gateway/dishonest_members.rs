@@ -185,10 +185,12 @@ fn decline_a_client_past_its_limit_of_unfilled_requests() {
         .unwrap();
     let (_, funding) = fixture.create_unsubmitted_split(2 * MILLION);
 
-    for _ in 0..6 {
+    for index in 0..6 {
         let order = fixture.sign_order(MILLION, "90", &[DEALERS[1]], &funding);
         fixture.send_to_coordinator(0, &order);
-        fixture.run_for(1_000);
+        // The third request has ended before the fourth arrives.
+        let is_third = index == 2;
+        fixture.run_for(if is_third { fixture.network.market.quote_timeout_ms + 4_500 } else { 1_000 });
     }
 
     assert_eq!(list_requests(&fixture, DEALERS[1]).len(), 3);

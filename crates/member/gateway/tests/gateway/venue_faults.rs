@@ -105,20 +105,30 @@ fn report_no_decline_of_a_request_that_a_delay_has_made_too_short() {
 }
 
 #[test]
+fn show_no_request_with_the_id_of_an_order_that_the_dealer_has_traded() {
+    assert_eq!(repeat_traded_order_id(DEALERS[1]), (1, 0, 1));
+}
+
+#[test]
 fn exclude_a_client_that_keeps_signing_the_id_of_a_traded_order() {
+    assert_eq!(repeat_traded_order_id(DEALERS[0]), (1, 4, 4));
+}
+
+/// Trades an order with `winner`, and sends its id to `DEALERS[1]` 11 times. Returns the numbers of trades, refusals and requests.
+fn repeat_traded_order_id(winner: &str) -> (usize, usize, usize) {
     let mut fixture = Fixture::new_funded(3);
 
-    for _ in 0..12 {
+    for dealer in [winner].into_iter().chain([DEALERS[1]; 11]) {
         let notes = vec![(fixture.network.get_asset_id("USD"), 2 * MILLION)];
         let funding = fixture.network.create_funding(FAULTY_CLIENT, notes);
         fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
         fixture.run_for(1_000);
-        let order = fixture.sign_order(MILLION, "110", &[DEALERS[1]], &funding);
+        let order = fixture.sign_order(MILLION, "110", &[dealer], &funding);
         fixture.send_to_coordinator(0, &order);
         fixture.run_for(1_500);
     }
 
-    assert_eq!((fixture.count_trades(), fixture.count_refusals(), count_requests(&fixture)), (1, 7, 8));
+    (fixture.count_trades(), fixture.count_refusals(), count_requests(&fixture))
 }
 
 #[test]
