@@ -5,8 +5,8 @@
 //! since both owners signed it, so the ledger accepts it if it arrives before the honest one. Only a challenge can
 //! stop it: no decision certificate covers it, so nobody can defend it.
 //!
-//! A losing quote has no funding and reaches no instruction member, so the auction's coordinator awards it too, and
-//! discloses it.
+//! A losing quote has no funding and reaches no instruction member, so the auction's coordinator awards it too,
+//! discloses it, and delays the honest decision.
 
 mod forgery;
 mod leak;
@@ -19,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vireo_crypto::Digest;
 use vireo_protocol::{
     Nullifier, VenueId,
@@ -54,18 +54,23 @@ pub(crate) struct ForgerConfig {
     target_count_file: PathBuf,
     /// One [`FalseClaim`] a line, appended by the node.
     claims_file: PathBuf,
+    /// One forged batch a line, appended before its submission, since the ledger can execute it after a restart of the node.
+    batches_file: PathBuf,
 }
 
 impl ForgerConfig {
-    /// Stops at a line that is still being written.
     fn read_claims(&self) -> Result<Vec<FalseClaim>> {
-        let path = &self.claims_file;
-        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(serde_json::Deserializer::from_reader(BufReader::new(file))
-            .into_iter()
-            .map_while(Result::ok)
-            .collect())
+        read_json_lines(&self.claims_file)
     }
+}
+
+/// Stops at a line that is still being written.
+fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    Ok(serde_json::Deserializer::from_reader(BufReader::new(file))
+        .into_iter()
+        .map_while(Result::ok)
+        .collect())
 }
 
 /// The harness's control of one venue's forger.
@@ -90,8 +95,10 @@ impl Forger {
                 .collect::<Result<_>>()?,
             target_count_file: directory.join(format!("venue-{venue}-false-claim-target")),
             claims_file: directory.join(format!("venue-{venue}-false-claims.jsonl")),
+            batches_file: directory.join(format!("venue-{venue}-forged-batches.jsonl")),
         };
         File::create_new(&config.claims_file)?;
+        File::create_new(&config.batches_file)?;
         Ok(Self { target_count: CounterFile::create(&config.target_count_file)?, config })
     }
 

@@ -1,8 +1,14 @@
 //! A production instruction core with a forger beside it.
 
-use std::{collections::BTreeMap, fs::File, io::Write, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    io::Write,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use vireo_crypto::Digest;
 use vireo_decision::peer::PeerMessage;
 use vireo_instruction::{InstructionCore, KeyShare};
@@ -19,6 +25,7 @@ use vireo_runtime::{Core, Effects, Input, NodeConfig, Priority, run_node};
 use super::{
     FalseClaim, ForgerConfig,
     forgery::{create_claim_draft, prove_and_sign},
+    read_json_lines,
 };
 use crate::faults::CounterFile;
 
@@ -31,6 +38,7 @@ enum Completion {
 }
 
 /// A forged batch that the ledger has not executed.
+#[derive(Serialize, Deserialize)]
 struct PendingBatch {
     claims: Vec<FalseClaim>,
     /// The ledger time from which the ledger refuses all of `claims`.
@@ -45,8 +53,13 @@ struct ForgingCore {
     client: LedgerClient,
     target_count: CounterFile,
     claims_file: File,
-    accepted_count: usize,
-    /// By batch digest. With `accepted_count`, their claims never exceed the target count.
+    batches_file: File,
+    /// The digests in `batches_file`. The ledger executes no batch twice, so a copy would stay pending.
+    forged_batches: BTreeSet<Digest>,
+    /// The trade digests in `claims_file`.
+    accepted_trades: BTreeSet<Digest>,
+    /// By batch digest. After a restart, it holds every earlier batch until the venue's stream has been read again.
+    /// With `accepted_trades`, their claims never exceed the target count.
     pending_batches: BTreeMap<Digest, PendingBatch>,
 }
 
@@ -60,6 +73,7 @@ pub(crate) fn run_forging_node(config: &NodeConfig, forger: &ForgerConfig) -> Re
         let seed = context.seed.derive_secret("vireo/forger", &());
         let mut client = LedgerClient::new(configuration.clone(), &seed, ClientOptions::for_venue());
         client.subscribe(Cursor { stream: Stream::Batches(forger.venue), sequence: 0 });
+        let pending_batches = BTreeMap::from_iter(read_json_lines(&forger.batches_file)?);
         Ok(ForgingCore {
             honest_core: InstructionCore::new(configuration.clone(), node_key, own_key_share, &context.seed)?,
             configuration,
@@ -68,17 +82,24 @@ pub(crate) fn run_forging_node(config: &NodeConfig, forger: &ForgerConfig) -> Re
             client,
             target_count: CounterFile::open(&forger.target_count_file)?,
             claims_file: File::options().append(true).open(&forger.claims_file)?,
-            accepted_count: forger.read_claims()?.len(),
-            pending_batches: BTreeMap::new(),
+            batches_file: File::options().append(true).open(&forger.batches_file)?,
+            accepted_trades: forger.read_claims()?.iter().map(|claim| claim.trade_digest).collect(),
+            forged_batches: pending_batches.keys().copied().collect(),
+            pending_batches,
         })
     })
+}
+
+fn append_json_line(file: &mut File, value: &impl Serialize) {
+    let line = serde_json::to_string(value).expect("the value has a JSON form") + "\n";
+    file.write_all(line.as_bytes()).expect("cannot append to a file of the forger");
 }
 
 impl ForgingCore {
     fn forge_claims(&mut self, envelope: &Envelope, effects: &mut Effects<Completion>) {
         let pending_count: usize = self.pending_batches.values().map(|batch| batch.claims.len()).sum();
-        let missing_count =
-            (self.target_count.read_value() as usize).saturating_sub(self.accepted_count + pending_count);
+        let missing_count = (self.target_count.read_value() as usize)
+            .saturating_sub(self.accepted_trades.len() + pending_count);
         let Some(Ok(PeerMessage::Proposal(proposal))) = (missing_count > 0).then(|| envelope.decode()) else {
             return;
         };
@@ -101,7 +122,10 @@ impl ForgingCore {
         });
         let batch = PendingBatch { claims: claims.collect(), expiry_ms };
         let draft = create_claim_draft(&self.configuration, self.venue, trades);
-        if self.pending_batches.insert(draft.compute_digest(&self.configuration), batch).is_none() {
+        let digest = draft.compute_digest(&self.configuration);
+        if self.forged_batches.insert(digest) {
+            append_json_line(&mut self.batches_file, &(digest, &batch));
+            self.pending_batches.insert(digest, batch);
             let (configuration, key_shares) = (self.configuration.clone(), self.key_shares.clone());
             effects.spawn_job(Priority::Urgent, move || {
                 Completion::Forged(prove_and_sign(&configuration, draft, &key_shares))
@@ -128,12 +152,13 @@ impl ForgingCore {
         let Event::BatchExecuted { batch_digest, refusals, .. } = receipt.get_event() else { return };
         let Some(batch) = self.pending_batches.remove(batch_digest) else { return };
         for (claim, index) in batch.claims.into_iter().zip(0..) {
-            if refusals.iter().all(|(refused_index, _)| *refused_index != index) {
-                let line =
-                    serde_json::to_string(&FalseClaim { height: receipt.get_header().height, ..claim });
-                let line = line.expect("a claim has a JSON form") + "\n";
-                self.claims_file.write_all(line.as_bytes()).expect("cannot append to claims_file");
-                self.accepted_count += 1;
+            if refusals.iter().all(|(refused_index, _)| *refused_index != index)
+                && self.accepted_trades.insert(claim.trade_digest)
+            {
+                append_json_line(
+                    &mut self.claims_file,
+                    &FalseClaim { height: receipt.get_header().height, ..claim },
+                );
             }
         }
     }
