@@ -1,5 +1,6 @@
 """One sandbox of real processes, which every test shares."""
 
+import re
 import shutil
 from contextlib import ExitStack
 
@@ -7,6 +8,24 @@ import pytest
 from support import Sandbox
 
 from vireo import Client, Limits
+
+MAX_WARNINGS_PER_LOG = 5
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Adds the last warnings and errors in the logs of a failed test's sandboxes to its report."""
+    report = yield
+    if report.failed:
+        fixtures = item.funcargs.values()
+        directories = {value.directory for value in fixtures if isinstance(value, Sandbox)}
+        directories |= {item.funcargs["tmp_path"]} if "tmp_path" in item.funcargs else set()
+        for path in sorted(path for directory in directories for path in directory.rglob("node.log")):
+            if warnings := re.findall(
+                r".*(?:WARN|ERROR|error:|panicked).*", path.read_text(errors="replace")
+            ):
+                report.sections.append((str(path), "\n".join(warnings[-MAX_WARNINGS_PER_LOG:])))
+    return report
 
 
 @pytest.fixture(scope="session")

@@ -18,7 +18,6 @@ use std::{
 };
 
 use serde_json::Value;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use vireo_crypto::SigningKey;
 use vireo_gateway::api::{ClientConfig, EventKind, GatewayClient, MemberEvent, StreamItem};
@@ -26,7 +25,7 @@ use vireo_harness::network::Endpoints;
 use vireo_runtime::read_key_file;
 use walkdir::WalkDir;
 
-use self::support::EXECUTABLE;
+use self::support::{EXECUTABLE, RunDirectory};
 
 const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,\
                            issue_date,maturity_date\nEURUSD,fx,USD,EUR,,,,,\n";
@@ -176,7 +175,7 @@ fn run_ceremony(root: &Path, settlement_executable: &Path) -> Vec<Firm> {
 
 #[test]
 fn create_a_network_among_separate_firms_and_trade_on_it() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let firms = run_ceremony(root.path(), Path::new(EXECUTABLE));
     let settlement_firm = &firms[10];
     check_each_key_has_one_copy(root.path());
@@ -310,7 +309,7 @@ fn settle_a_trade(client: &Firm, dealer: &Firm, custodian: &Firm) {
 
 #[test]
 fn measure_and_check_a_test_network_on_several_hosts() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let driver = Firm::new(root.path().to_owned());
     let hosts = [(); 3].map(|()| generate_loopback_host());
     let hosts_file = format!(

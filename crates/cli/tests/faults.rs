@@ -160,3 +160,16 @@ fn list_acceptance_times(output: &Path, started_ms: u64, ended_ms: u64) -> Vec<(
     }
     times
 }
+
+#[test]
+fn select_the_last_warnings_and_lines_of_each_log() {
+    let directory = TestDirectory::new();
+    let warnings: String = (0..7).map(|index| format!("WARN {index}\nINFO {index}\n")).collect();
+    fs::write(directory.get_path("node.log"), warnings).unwrap();
+    fs::write(directory.get_path("config.toml"), "ERROR").unwrap();
+
+    let excerpts = support::run_directory::format_log_excerpts(directory.get_root());
+
+    let lines: Vec<_> = excerpts.lines().map(|line| line.split_once("node.log: ").unwrap().1).collect();
+    assert_eq!(lines, ["WARN 1", "WARN 2", "WARN 3", "WARN 4", "WARN 5", "WARN 6", "INFO 6"]);
+}

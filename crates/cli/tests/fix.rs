@@ -181,7 +181,7 @@ fn write_settings(network: &Network, member: &str, directory: &Path, extra_setti
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn trade_with_quickfix_through_gateway_restarts() {
-    let temporary_directory = tempfile::tempdir().unwrap();
+    let temporary_directory = support::RunDirectory::new();
     let (directory, network_directory) =
         (temporary_directory.path(), temporary_directory.path().join("network"));
     let program = compile_engine(directory);

@@ -14,21 +14,20 @@ use std::{
 };
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
-use tempfile::TempDir;
 use vireo_harness::network::{Endpoints, Network, create_network};
 use vireo_runtime::{Role, Status};
 
-use self::support::{EXECUTABLE, TIMEOUT, create_minimal_spec, wait_until};
+use self::support::{EXECUTABLE, RunDirectory, TIMEOUT, create_minimal_spec, wait_until};
 
 /// Names the network that a child of the test executable owns.
 const OWNER_DIRECTORY_VARIABLE: &str = "VIREO_TEST_OWNER_DIRECTORY";
 
 /// A temporary directory whose network is stopped on drop.
-struct NetworkDirectory(TempDir);
+struct NetworkDirectory(RunDirectory);
 
 impl NetworkDirectory {
     fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self(RunDirectory::new())
     }
 
     fn get_path(&self) -> &Path {

@@ -16,7 +16,7 @@ use vireo_protocol::{Event, Refusal};
 use vireo_prover::testing::derive_test_keys;
 use vireo_runtime::{SystemClock, WallClock};
 
-use self::support::{EXECUTABLE, create_minimal_spec, ledger::Ledger, signer::Signer};
+use self::support::{EXECUTABLE, RunDirectory, create_minimal_spec, ledger::Ledger, signer::Signer};
 
 /// Overrides the number of rounds, which is 2.
 const ROUND_COUNT_VARIABLE: &str = "VIREO_TEST_ROUND_COUNT";
@@ -49,7 +49,7 @@ async fn run_round(network: &Network, signer: &mut Signer, ledger: &mut Ledger, 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn settle_once_each_order_that_two_venues_fund_with_different_notes() {
     let round_count = env::var(ROUND_COUNT_VARIABLE).map_or(2, |text| text.parse().unwrap());
-    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(EXECUTABLE));
+    let (directory, executable) = (RunDirectory::new(), Path::new(EXECUTABLE));
     let mut spec = create_minimal_spec();
     spec.parameters.challenge_window_ms = 3_000;
     create_network(directory.path(), &spec, executable).await.unwrap();

@@ -20,7 +20,7 @@ use vireo_protocol::{
 };
 use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TransportEvent};
 
-use self::support::{EXECUTABLE, create_minimal_spec};
+use self::support::{EXECUTABLE, RunDirectory, create_minimal_spec};
 
 const NODE_NAME: &str = "settlement-0";
 /// A status request comes from an unknown peer too, so the height is read at another node.
@@ -98,7 +98,7 @@ async fn check_flood(network: &Network, node: &NodeEndpoint) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keep_certifying_under_a_memory_cap_despite_oversized_slow_and_unauthenticated_peers() {
     vireo_runtime::raise_open_file_limit().unwrap();
-    let (directory, executable) = (tempfile::tempdir().unwrap(), Path::new(EXECUTABLE));
+    let (directory, executable) = (RunDirectory::new(), Path::new(EXECUTABLE));
     let spec = create_minimal_spec();
     create_network(directory.path(), &spec, executable).await.unwrap();
     let network = Network::start(directory.path(), executable).await.unwrap();

@@ -3,11 +3,10 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use tempfile::TempDir;
 use vireo_deployment::Endpoints;
 
 use crate::{
-    EXECUTABLE, Firm,
+    EXECUTABLE, Firm, RunDirectory,
     operation::{apply_change, copy_files, fetch_text},
     run_ceremony, run_concurrently, settle_a_trade,
     support::wait_until,
@@ -49,7 +48,7 @@ fn start_network(root: &Path) -> (Vec<Firm>, String) {
 
 #[test]
 fn freeze_and_unfreeze_a_member() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let (firms, withdrawal) = start_network(root.path());
     let (operators, client, dealer, custodian) =
         ([&firms[0], &firms[1], &firms[2]], &firms[7], &firms[8], &firms[9]);
@@ -89,7 +88,7 @@ fn freeze_and_unfreeze_a_member() {
 
 #[test]
 fn replace_the_key_of_an_issuer() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let (firms, withdrawal) = start_network(root.path());
     let (operators, client, custodian) = ([&firms[0], &firms[1], &firms[2]], &firms[7], &firms[9]);
     let deposit = "issuer deposit --id C1 --to C1 --asset USD --amount 5000";

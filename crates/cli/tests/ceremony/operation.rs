@@ -7,12 +7,13 @@ use std::{
 };
 
 use serde_json::Value;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use vireo_deployment::{Endpoints, Network};
 use vireo_harness::challenger::{ChallengerCall, Flood, FloodTiming, call_challenger};
 
-use crate::{EXECUTABLE, Firm, run_ceremony, run_concurrently, settle_a_trade, support::wait_until};
+use crate::{
+    EXECUTABLE, Firm, RunDirectory, run_ceremony, run_concurrently, settle_a_trade, support::wait_until,
+};
 
 fn find_settlement_executable() -> PathBuf {
     let path = Path::new(EXECUTABLE).with_file_name("vireo-settlement");
@@ -64,7 +65,7 @@ pub(crate) fn apply_change(signers: [&Firm; 3], proposal: &str) {
 
 #[test]
 fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let firms = run_ceremony(root.path(), &find_settlement_executable());
     let (firm, host) = (&firms[10], &firms[10].host);
     let client = &firms[7];
@@ -123,7 +124,7 @@ fn trade_on_settlement_nodes_that_only_the_settlement_executable_operates() {
 
 #[test]
 fn refuse_lying_nodes_and_floods_outside_a_test_network() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let firms = run_ceremony(root.path(), Path::new(EXECUTABLE));
     run_concurrently(&firms[9..], |_| "network up --directory .".into());
     let custodian = &firms[9];
@@ -151,7 +152,7 @@ fn refuse_lying_nodes_and_floods_outside_a_test_network() {
 
 #[test]
 fn serve_the_commands_of_a_firm_that_joined_after_genesis() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let firms = run_ceremony(root.path(), Path::new(EXECUTABLE));
     run_concurrently(&firms, |_| "network up --directory .".into());
     let (operator, custodian, joiner) = (&firms[0], &firms[9], Firm::new(root.path().join("joiner")));

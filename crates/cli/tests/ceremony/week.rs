@@ -9,11 +9,10 @@ use std::{
 
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use vireo_deployment::Endpoints;
 
 use crate::{
-    EXECUTABLE, Firm,
+    EXECUTABLE, Firm, RunDirectory,
     http::call_api,
     operation::{apply_change, copy_files},
     run_ceremony, run_concurrently,
@@ -230,7 +229,7 @@ impl Week<'_> {
 
 #[test]
 fn end_a_week_of_trading_and_corporate_actions_with_holdings_equal_to_supply() {
-    let root = TempDir::new().unwrap();
+    let root = RunDirectory::new();
     let (firms, joiner) =
         (run_ceremony(root.path(), EXECUTABLE.as_ref()), Firm::new(root.path().join("joiner")));
     let week = &Week {

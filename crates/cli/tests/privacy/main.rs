@@ -6,6 +6,8 @@
 #[path = "../http/mod.rs"]
 mod http;
 mod monitoring;
+#[path = "../support/run_directory.rs"]
+mod run_directory;
 mod taps;
 mod workload;
 
@@ -37,6 +39,7 @@ use vireo_workload::Workload;
 use walkdir::WalkDir;
 
 use self::{
+    run_directory::RunDirectory,
     taps::{Link, Taps},
     workload::{BOOKING_COUNT, CLAIM_COUNT, Kind, TRADE_COUNT, list_planted_values, write_workload},
 };
@@ -319,7 +322,7 @@ async fn run_privacy_test(context: Context, directory: &Path) -> Result<()> {
 
 #[test]
 fn hide_planted_values_from_settlement_nodes_during_challenges() -> Result<()> {
-    let directory = tempfile::tempdir()?;
+    let directory = RunDirectory::new();
     let config = Config::new().with_worker_threads(4).with_storage_directory(directory.path().join("taps"));
     Runner::new(config).start(|context| run_privacy_test(context, directory.path()))
 }

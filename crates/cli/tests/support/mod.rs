@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test executable uses a part of this module")]
 
 pub mod ledger;
+pub mod run_directory;
 pub mod signer;
 
 use std::{
@@ -15,10 +16,11 @@ use std::{
 };
 
 use serde_json::Value;
-use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use vireo_harness::network::{Network, NetworkSpec, Profile, create_network};
 use vireo_workload::{GeneratorOptions, generate_workload};
+
+pub use self::run_directory::RunDirectory;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_vireo");
 pub const TIMEOUT: Duration = Duration::from_secs(180);
@@ -28,14 +30,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The working directory of commands. Their `arguments` are separated by single spaces.
 pub struct TestDirectory {
-    directory: TempDir,
+    directory: RunDirectory,
     member: Option<&'static str>,
     executable: PathBuf,
 }
 
 impl TestDirectory {
     pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), member: None, executable: EXECUTABLE.into() }
+        Self { directory: RunDirectory::new(), member: None, executable: EXECUTABLE.into() }
     }
 
     /// Makes `member` the default of `--member`.
