@@ -57,7 +57,7 @@ pub enum Allocation<H> {
     /// `inputs` cover every need of `holder`, until [`Allocator::release`] or until the ledger spends one of them.
     Granted { holder: H, inputs: Vec<GroupId> },
     /// The request has ended: the present holding, without its certified trades, is below one of its minimums. Notes that
-    /// are only held never cause this.
+    /// are only held cause this for no request but an award: see [`Allocator::request_for_award`].
     Insufficient { holder: H },
     /// The caller must pay `inputs` to the account itself as `amounts`, or else call [`Allocator::cancel_split`].
     Split { id: SplitId, asset: AssetId, inputs: Vec<GroupId>, amounts: Vec<u64> },
@@ -97,6 +97,10 @@ struct Request {
 impl Request {
     fn list_inputs(&self) -> Vec<GroupId> {
         self.parts.iter().flat_map(|part| &part.inputs).copied().collect()
+    }
+
+    fn is_award(&self) -> bool {
+        self.proceeds_multiple > 0
     }
 
     fn has_inputs(&self) -> bool {
@@ -184,6 +188,8 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// Is [`Allocator::request`] for an award, whose order has other quotes if it is insufficient.
     ///
     /// While it is uncovered and an earlier request remains, it takes later proceeds only if it is small beside them.
+    /// It is also insufficient once trades have spent what it needs of the holding at its arrival, and other awards have
+    /// the later proceeds. Awards that outrun their proceeds would otherwise queue without bound.
     pub fn request_for_award(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
         self.start_request(holder, needs, AWARD_PROCEEDS_MULTIPLE)
     }
@@ -224,7 +230,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         }
         for part in &request.parts {
             let pool = self.update_pool(part.need.asset);
-            pool.add_commitment(request.ticket, holder, part.committed_amount);
+            pool.add_commitment(request.ticket, holder, part.committed_amount, false);
             pool.notes.hold(&part.inputs, Owner::Holder(holder));
         }
         self.requests.insert(holder, request);
@@ -335,7 +341,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         let request = self.requests.remove(&holder)?;
         for part in &request.parts {
             let pool = self.update_pool(part.need.asset);
-            pool.remove_request(request.ticket, part.committed_amount);
+            pool.remove_request(request.ticket, part.committed_amount, request.is_award());
             pool.notes.release(&part.inputs);
         }
         Some(request)
@@ -360,8 +366,10 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         for holder in self.pools.entry(asset).or_default().take_unchecked_holders() {
             let Request { ticket, parts, proceeds_multiple, .. } = &self.requests[&holder];
             let list_parts = || parts.iter().map(|part| (part, &self.pools[&part.need.asset]));
-            let is_insufficient =
-                list_parts().any(|(part, pool)| pool.get_uncertified_total() < part.need.minimum.into());
+            let is_insufficient = list_parts().any(|(Part { need, credited_total, .. }, pool)| {
+                pool.get_uncertified_total() < need.minimum.into()
+                    || (*proceeds_multiple > 0 && pool.is_sold_out(need.minimum, *credited_total))
+            });
             let is_admitted = list_parts().all(|(Part { need, credited_total, .. }, pool)| {
                 let later_proceeds = pool.get_credited_total() - credited_total;
                 let margin = later_proceeds.min(u128::from(need.amount) * u128::from(*proceeds_multiple));
@@ -380,13 +388,13 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     fn enqueue_request(&mut self, holder: H) {
         let ticket = self.take_ticket();
         let request = self.requests.get_mut(&holder).expect("an uncovered holder has a request");
-        let asset_count = request.parts.len();
+        let (asset_count, is_award) = (request.parts.len(), request.is_award());
         for Part { need, committed_amount, .. } in &mut request.parts {
             self.changed_assets.insert(need.asset);
             let pool = self.pools.entry(need.asset).or_default();
             pool.uncovered_holders.remove(&request.ticket);
             *committed_amount = pool.compute_commitment(need);
-            pool.add_commitment(ticket, holder, *committed_amount);
+            pool.add_commitment(ticket, holder, *committed_amount, is_award);
             let waiter = Waiter {
                 holder,
                 minimum: need.minimum,

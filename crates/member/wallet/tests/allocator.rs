@@ -143,8 +143,20 @@ fn leave_later_proceeds_to_small_awards_while_a_large_one_is_uncovered() {
     let outcomes = account.replace_notes(ASSET, &[], &[10, 10, 780]);
 
     assert_eq!(outcomes[..2], [Granted(3, vec![1]), Granted(4, vec![2])]);
-    assert_eq!(account.certify_holder(1), []);
-    assert_eq!(account.certify_holder(3), [Insufficient(2)]);
+    assert_eq!(account.certify_holder(1), [Insufficient(2)]);
+}
+
+#[test]
+fn refuse_no_award_for_later_proceeds_that_an_order_holds() {
+    let mut account = Account::new(&[100]);
+    account.request_amount(1, 100);
+    account.allocator.request_for_award(2, &[Need::new(ASSET, 80)]).unwrap();
+    account.replace_notes(ASSET, &[], &[90]);
+    assert_eq!(account.request_amount(3, 20), [Granted(3, vec![1])]);
+
+    assert_eq!(account.replace_notes(ASSET, &[0], &[]), []);
+
+    assert_eq!(account.release_holder(3), [Granted(2, vec![1])]);
 }
 
 #[test]

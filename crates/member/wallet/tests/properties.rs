@@ -22,7 +22,8 @@ struct Model {
     reserved_groups: BTreeSet<GroupId>,
     /// What trades have spent of each asset so far, certified ones included.
     outflows: BTreeMap<AssetId, u128>,
-    waiting_needs: BTreeMap<u32, Vec<Need>>,
+    /// Each need with the outflow beyond which the holding at its arrival lacks its minimum.
+    waiting_needs: BTreeMap<u32, Vec<(Need, u128)>>,
     /// The needs and inputs of each holder, and whether it is certified.
     grants: BTreeMap<u32, (Vec<Need>, Vec<GroupId>, bool)>,
     splits: Vec<(SplitId, AssetId, Vec<GroupId>, Vec<u64>)>,
@@ -89,7 +90,11 @@ impl Model {
         let request =
             if holder.is_multiple_of(2) { Allocator::request } else { Allocator::request_for_award };
         if request(&mut self.allocator, holder, &needs).is_ok() {
-            self.waiting_needs.insert(holder, needs);
+            let add_bound = |need: Need| {
+                let total = self.allocator.get_uncertified_total(&need.asset);
+                (need, self.outflows[&need.asset] + total - u128::from(need.minimum))
+            };
+            self.waiting_needs.insert(holder, needs.into_iter().map(add_bound).collect());
         }
     }
 
@@ -140,7 +145,8 @@ impl Model {
         match allocation {
             Allocation::Granted { holder, inputs } => {
                 self.reserve_inputs(&inputs);
-                let needs = self.waiting_needs.remove(&holder).unwrap();
+                let needs: Vec<_> =
+                    self.waiting_needs.remove(&holder).unwrap().iter().map(|(need, _)| *need).collect();
                 for need in &needs {
                     // Only a request that the holding at its arrival no longer covers may get less than its amount.
                     let is_ample = self.outflows[&need.asset] == 0
@@ -158,8 +164,11 @@ impl Model {
             }
             Allocation::Insufficient { holder } => {
                 let needs = self.waiting_needs.remove(&holder).unwrap();
-                let is_spent =
-                    needs.iter().any(|need| self.sum_uncertified_notes(need.asset) < need.minimum.into());
+                let is_award = !holder.is_multiple_of(2);
+                let is_spent = needs.iter().any(|(need, bound)| {
+                    self.sum_uncertified_notes(need.asset) < need.minimum.into()
+                        || (is_award && self.outflows[&need.asset] > *bound)
+                });
                 assert!(is_spent, "holder {holder} is funded, with seed {seed}");
                 self.insufficient_count += 1;
             }
@@ -212,7 +221,7 @@ fn stop_merging_and_splitting_while_the_other_holders_keep_their_notes() {
     assert_eq!(model.allocator.advance().len(), 1_000);
     let need = Need::new(ASSETS[2], 1_900_000);
     model.allocator.request(1_000, &[need]).unwrap();
-    model.waiting_needs.insert(1_000, vec![need]);
+    model.waiting_needs.insert(1_000, vec![(need, 0)]);
 
     for _ in 0..100 {
         model.run_step(0.0, false);

@@ -53,6 +53,8 @@ pub(crate) struct NotePool<H> {
     /// The requests that are queued or hold notes.
     committed_holders: BTreeMap<Ticket, H>,
     committed_total: u128,
+    /// The part of `committed_total` that is for awards.
+    awarded_total: u128,
     /// The number of `committed_holders` with a non-zero amount. A restored order has none.
     committed_amount_count: u128,
     /// The least that certified trades are about to spend.
@@ -78,6 +80,7 @@ impl<H> Default for NotePool<H> {
             unchecked_ticket: 0,
             committed_holders: BTreeMap::new(),
             committed_total: 0,
+            awarded_total: 0,
             committed_amount_count: 0,
             certified_total: 0,
             credited_total: 0,
@@ -120,6 +123,12 @@ impl<H: Copy> NotePool<H> {
         self.credited_total
     }
 
+    /// Returns whether `amount` remains neither of the first `credited_total` that was credited, nor beside the awards.
+    pub fn is_sold_out(&self, amount: u64, credited_total: u128) -> bool {
+        let (amount, outflow) = (u128::from(amount), self.credited_total - self.get_uncertified_total());
+        outflow + amount > credited_total && self.awarded_total + amount > self.notes.get_total()
+    }
+
     pub fn get_uncertified_total(&self) -> u128 {
         self.notes.get_total() - self.certified_total
     }
@@ -152,9 +161,10 @@ impl<H: Copy> NotePool<H> {
         self.committed_holders.values().copied()
     }
 
-    pub fn add_commitment(&mut self, ticket: Ticket, holder: H, amount: u64) {
+    pub fn add_commitment(&mut self, ticket: Ticket, holder: H, amount: u64, is_award: bool) {
         self.committed_holders.insert(ticket, holder);
         self.committed_total += u128::from(amount);
+        self.awarded_total += if is_award { amount.into() } else { 0 };
         self.committed_amount_count += u128::from(amount > 0);
     }
 
@@ -162,7 +172,7 @@ impl<H: Copy> NotePool<H> {
         self.waiters.insert(ticket, waiter);
     }
 
-    pub fn remove_request(&mut self, ticket: Ticket, committed_amount: u64) {
+    pub fn remove_request(&mut self, ticket: Ticket, committed_amount: u64, is_award: bool) {
         self.uncovered_holders.remove(&ticket);
         if self.committed_holders.remove(&ticket).is_some() {
             self.unchecked_ticket = 0;
@@ -170,6 +180,7 @@ impl<H: Copy> NotePool<H> {
         self.waiters.remove(&ticket);
         self.split_waiters.remove(&ticket);
         self.committed_total -= u128::from(committed_amount);
+        self.awarded_total -= if is_award { committed_amount.into() } else { 0 };
         self.committed_amount_count -= u128::from(committed_amount > 0);
         if self.committed_holders.is_empty() && self.uncovered_holders.is_empty() {
             // An empty `BTreeMap` keeps its root node, and most pools are idle. Every waiter is a committed holder.
