@@ -134,7 +134,8 @@ fn refuse_no_request_that_later_proceeds_keep_covered() {
 #[test]
 fn leave_later_proceeds_to_small_awards_while_a_large_one_is_uncovered() {
     let mut account = Account::new(&[1_000]);
-    account.request_amount(1, 1_000);
+    account.allocator.request_for_award(1, &[Need::new(ASSET, 1_000)]).unwrap();
+    assert_eq!(account.advance(), [Granted(1, vec![0])]);
     for (holder, amount) in [(2, 800), (3, 10), (4, 10)] {
         account.allocator.request_for_award(holder, &[Need::new(ASSET, amount)]).unwrap();
     }
