@@ -29,6 +29,7 @@ from vireo.models import (
     Funding,
     Holds,
     Instrument,
+    KillSwitchState,
     Limits,
     Member,
     Mode,
@@ -271,10 +272,10 @@ class Client:
         """Replaces all the member's limits."""
         return Controls.model_validate(self._send_request("PUT", "/v1/controls/limits", limits.model_dump()))
 
-    def set_kill_switch(self, *, is_on: bool) -> Controls:
-        return Controls.model_validate(
-            self._send_request("PUT", "/v1/controls/kill-switch", {"is_on": is_on})
-        )
+    def set_kill_switch(self, *, is_on: bool) -> Controls | KillSwitchState:
+        """Turning it off raises `conflict` if another request has turned it on since this call began."""
+        state = self._send_request("PUT", "/v1/controls/kill-switch", {"is_on": is_on})
+        return (KillSwitchState if state["limits"] is None else Controls).model_validate(state)
 
     def get_venues(self) -> list[int] | None:
         """Returns the venues that may see the member's orders, quotes and notes, or None if any may."""
@@ -538,14 +539,28 @@ class Client:
     def _send_request(
         self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
     ) -> Any:
-        return retry_operation(lambda: self._send_once(method, path, body, parameters), self._retry_timeout_s)
+        # These change a control, and their repeats must not overwrite a later change.
+        start_time = time.monotonic() if method in ("PUT", "DELETE") else None
+        return retry_operation(
+            lambda: self._send_once(method, path, body, parameters, start_time), self._retry_timeout_s
+        )
 
-    def _send_once(self, method: str, path: str, body: object, parameters: dict[str, Any] | None) -> Any:
+    def _send_once(
+        self,
+        method: str,
+        path: str,
+        body: object,
+        parameters: dict[str, Any] | None,
+        start_time: float | None = None,
+    ) -> Any:
         state = self._get_process_state()
 
         def send_to_replica(url: str) -> httpx.Response:
+            headers = {}
+            if start_time is not None:
+                headers["Vireo-Age-Ms"] = str(int((time.monotonic() - start_time) * 1000))
             try:
-                return state.http.request(method, url + path, json=body, params=parameters)
+                return state.http.request(method, url + path, json=body, params=parameters, headers=headers)
             except _CONNECTION_ERRORS as error:
                 if certificate_error := _find_certificate_error(error):
                     raise certificate_error from None

@@ -117,6 +117,13 @@ class Controls(_Output):
     limits: Limits
 
 
+class KillSwitchState(_Output):
+    """Replaces `Controls` while a starting gateway cannot state all limits."""
+
+    is_kill_switch_on: bool
+    limits: None
+
+
 class CreditLimit(_Input):
     """Values are notional amounts in `currency`."""
 

@@ -19,7 +19,7 @@ use vireo_market::MemberId;
 use crate::{
     access::Access,
     error::{Error, ErrorCode, Result},
-    extract::{Caller, get_bearer_token},
+    extract::{Caller, get_arrival, get_bearer_token},
     service::Service,
 };
 
@@ -35,6 +35,9 @@ const BODY_EXPANSION_FACTOR: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Availability {
     AfterCatchUp,
+    /// The route itself waits, once it has announced its order to the core.
+    AfterAnnouncement,
+    /// A write also has reserved capacity.
     Always,
 }
 
@@ -53,15 +56,22 @@ pub(crate) async fn admit_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
+    let arrival = get_arrival(&input, request.headers());
     let mut access =
         Access::authorize(&service, get_bearer_token(request.headers())?, accepted_scopes).await?;
-    let caller = Caller::new(&service, access.clone(), input);
+    let caller = Caller::new(&service, access.clone(), input, arrival?);
     let (member, is_write) = (caller.get_member(), !request.method().is_safe());
     slot.assign_member(&member);
     // A stolen token must not be able to block the requests that stop it.
     let is_protective =
         is_write && accepted_scopes.allows(Scopes::from_list(&[Scope::Admin, Scope::KillSwitchOn]));
-    let _permit = (!is_protective).then(|| service.acquire_request_permit(&member)).transpose()?;
+    let _permit = match service.acquire_request_permit(&member) {
+        _ if is_protective => None,
+        Err(_) if is_write && availability == Availability::Always => {
+            Some(service.acquire_reserved_permit(&member)?)
+        }
+        permit => Some(permit?),
+    };
     request.extensions_mut().insert(caller);
     let run_route = async |request| {
         if availability == Availability::AfterCatchUp {

@@ -9,7 +9,7 @@ use axum::{
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use vireo_gateway::{
-    api::{GatewayClient, Scope},
+    api::{Arrival, GatewayClient, Scope},
     front_end::{Identity, InputMonitor, SessionGuard},
 };
 use vireo_market::MemberId;
@@ -20,6 +20,9 @@ use crate::{
     service::Service,
 };
 
+/// States how long before a repeated request its first attempt was sent.
+const AGE_HEADER: &str = "Vireo-Age-Ms";
+
 /// An authorized request. It is the only way for a route to reach the [`Service`].
 #[derive(Clone)]
 pub(crate) struct Caller {
@@ -27,16 +30,22 @@ pub(crate) struct Caller {
     pub service: Arc<Service>,
     pub access: Access,
     pub input: InputMonitor,
+    arrival: Arrival,
 }
 
 impl Caller {
-    pub fn new(service: &Arc<Service>, access: Access, input: InputMonitor) -> Self {
-        Self { identity: access.principal.identity.clone(), service: service.clone(), access, input }
+    pub fn new(service: &Arc<Service>, access: Access, input: InputMonitor, arrival: Arrival) -> Self {
+        Self { identity: access.principal.identity.clone(), service: service.clone(), access, input, arrival }
     }
 
-    /// Returns a client whose calls the core checks against the user's scopes again, and audits under its id.
+    /// Returns a client whose calls the core orders by the request's arrival.
+    pub fn create_dated_client(&self) -> GatewayClient {
+        self.client.clone().with_arrival(self.arrival)
+    }
+
+    /// Returns a dated client whose calls the core checks against the user's scopes again, and audits under its id.
     pub fn create_user_client(&self) -> GatewayClient {
-        self.client.clone().with_actor(self.access.principal.actor.clone())
+        self.create_dated_client().with_actor(self.access.principal.actor.clone())
     }
 
     /// Counts the member as connected while the result lives, if the user can answer its requests.
@@ -55,6 +64,15 @@ impl Deref for Caller {
     fn deref(&self) -> &Service {
         &self.service
     }
+}
+
+/// Returns the arrival of the request that `input` has just delivered, or that of its first attempt if it states its age.
+pub(crate) fn get_arrival(input: &InputMonitor, headers: &HeaderMap) -> Result<Arrival> {
+    let arrival = input.get_arrival();
+    let Some(value) = headers.get(AGE_HEADER) else { return Ok(arrival) };
+    let age_ms: u32 = (value.to_str().ok().and_then(|text| text.parse().ok()))
+        .ok_or_else(|| Error::for_field(AGE_HEADER, "expected a whole number of milliseconds"))?;
+    Ok(Arrival { time_us: arrival.time_us.saturating_sub(u64::from(age_ms) * 1_000), ..arrival })
 }
 
 pub(crate) fn get_bearer_token(headers: &HeaderMap) -> Result<&str> {

@@ -23,6 +23,8 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A `min_height` that is further ahead is refused without waiting.
 const MAX_HEIGHT_LEAD: u64 = 100;
 const MAX_REQUESTS_PER_MEMBER: usize = 2048;
+/// Beyond those, for cancellations and changes of controls.
+const RESERVED_REQUESTS_PER_MEMBER: usize = 256;
 /// Counts WebSockets and the requests that wait for events.
 const MAX_STREAMS_PER_MEMBER: usize = 256;
 /// A page of history takes several MiB before its response can be charged. Further reads wait.
@@ -35,6 +37,7 @@ pub(crate) const MAX_STATEMENT_BYTES: usize = 512 << 20;
 #[derive(Clone)]
 struct Quota {
     requests: Arc<Semaphore>,
+    reserved_requests: Arc<Semaphore>,
     streams: Arc<Semaphore>,
     history_reads: Arc<Semaphore>,
 }
@@ -105,6 +108,7 @@ impl Service {
     fn get_quota(&self, member: &MemberId) -> Quota {
         let create_quota = || Quota {
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_PER_MEMBER)),
+            reserved_requests: Arc::new(Semaphore::new(RESERVED_REQUESTS_PER_MEMBER)),
             streams: Arc::new(Semaphore::new(MAX_STREAMS_PER_MEMBER)),
             history_reads: Arc::new(Semaphore::new(MAX_HISTORY_READS_PER_MEMBER)),
         };
@@ -113,6 +117,15 @@ impl Service {
 
     pub fn acquire_request_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
         acquire_permit(&self.get_quota(member).requests, MAX_REQUESTS_PER_MEMBER, "requests")
+    }
+
+    pub fn acquire_reserved_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {
+        let permits = self.get_quota(member).reserved_requests;
+        acquire_permit(
+            &permits,
+            RESERVED_REQUESTS_PER_MEMBER,
+            "further cancellations and changes of controls",
+        )
     }
 
     pub fn acquire_stream_permit(&self, member: &MemberId) -> Result<OwnedSemaphorePermit> {

@@ -391,6 +391,15 @@ pub enum Call {
         member: MemberId,
         accepted_scopes: super::Scopes,
     },
+    /// It may hold a [`Call::ForUser`], and not the reverse.
+    Dated(Box<super::DatedCall>),
+    /// Reads the clock of [`super::Arrival`]. It does not wait for the catch-up.
+    GetArrivalTime,
+    /// Like [`Call::HoldOrder`], for a caller that may never submit the order, or cannot parse it before the catch-up.
+    AnnounceOrder {
+        member: MemberId,
+        order_id: String,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -408,10 +417,16 @@ pub(crate) enum Setting {
 impl Call {
     /// The first byte of an encoded [`Call::ForUser`].
     pub(super) const FOR_USER_TAG: u8 = 48;
+    /// The first byte of an encoded [`Call::Dated`].
+    pub(super) const DATED_TAG: u8 = 53;
 
-    /// Returns the call within a [`Call::ForUser`], or else `self`.
+    /// Returns the call within a [`Call::Dated`] and a [`Call::ForUser`], or else `self`.
     pub(crate) fn get_inner_call(&self) -> &Self {
-        if let Self::ForUser(user_call) = self { &user_call.call } else { self }
+        match self {
+            Self::Dated(dated) => dated.call.get_inner_call(),
+            Self::ForUser(user_call) => &user_call.call,
+            call => call,
+        }
     }
 
     pub(crate) fn get_setting(&self) -> Option<(&MemberId, Setting)> {
@@ -489,6 +504,9 @@ pub enum Reply {
     Users(Vec<super::User>),
     AuditEntries(super::AuditPage),
     ScopesChecked,
+    ArrivalTime {
+        time_us: u64,
+    },
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

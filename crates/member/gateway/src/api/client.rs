@@ -17,9 +17,10 @@ use vireo_protocol::{Nullifier, Receipt, VenueId};
 use vireo_transport::{Endpoint, EndpointConfig, LocalPeer, split_addresses};
 
 use super::{
-    Actor, ApiError, Balances, BondReport, Call, Controls, DealerLimits, ErrorCode, EventBatch, EventKind,
-    EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport, OrderState, OrderStatus,
-    QuoteState, Reply, StreamHead, StreamItem, TradeStage, TradeUpdates, UserCall, VenueReport,
+    Actor, ApiError, Arrival, Balances, BondReport, Call, Controls, DatedCall, DealerLimits, ErrorCode,
+    EventBatch, EventKind, EventPoll, FailedOrder, MemberEvent, NewOrder, NewPayment, OrderReport,
+    OrderState, OrderStatus, QuoteState, Reply, StreamHead, StreamItem, TradeStage, TradeUpdates, UserCall,
+    VenueReport,
     connection::{Command, Connection, HEARTBEAT_INTERVAL, Link},
 };
 
@@ -72,6 +73,7 @@ pub struct GatewayClient {
     call_timeout: Duration,
     open_orders: Arc<Mutex<OpenOrders>>,
     actor: Option<Actor>,
+    arrival: Option<Arrival>,
 }
 
 /// Sends a call and returns the value of the expected variant of [`Reply`].
@@ -107,7 +109,13 @@ impl GatewayClient {
     fn start_on_link(link: Link) -> Self {
         let (commands, command_receiver) = mpsc::channel(MAX_QUEUED_CALLS);
         tokio::spawn(Connection::new(link).run(command_receiver));
-        Self { commands, call_timeout: DEFAULT_CALL_TIMEOUT, open_orders: Arc::default(), actor: None }
+        Self {
+            commands,
+            call_timeout: DEFAULT_CALL_TIMEOUT,
+            open_orders: Arc::default(),
+            actor: None,
+            arrival: None,
+        }
     }
 
     /// Returns a client on the same connection with another [`ClientConfig::call_timeout`].
@@ -120,9 +128,19 @@ impl GatewayClient {
         Self { actor: Some(actor), ..self }
     }
 
+    /// Returns a client on the same connection that makes each call as a [`Call::Dated`] of `arrival`.
+    pub fn with_arrival(self, arrival: Arrival) -> Self {
+        Self { arrival: Some(arrival), ..self }
+    }
+
+    /// A change of a control fails with [`ErrorCode::Conflict`] if a later call has changed that control first.
     pub async fn send_call(&self, call: Call) -> Result<Reply, ApiError> {
         let call = match self.actor.clone() {
             Some(actor) => Call::ForUser(Box::new(UserCall { actor, call })),
+            None => call,
+        };
+        let call = match self.arrival {
+            Some(arrival) => Call::Dated(Box::new(DatedCall { arrival, call })),
             None => call,
         };
         let (reply_sender, reply) = oneshot::channel();

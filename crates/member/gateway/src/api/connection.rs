@@ -14,7 +14,10 @@ use vireo_crypto::PublicKey;
 use vireo_protocol::wire::{Channel, Envelope};
 use vireo_transport::{Endpoint, LocalPeer, TransportEvent};
 
-use super::{ApiError, Call, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALLS_PER_MESSAGE, Reply};
+use super::{
+    ApiError, Arrival, Call, DatedCall, ErrorCode, GatewayRequest, GatewayResponse, MAX_CALLS_PER_MESSAGE,
+    Reply,
+};
 
 /// How long a call waits for its reply before it is sent again.
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
@@ -23,6 +26,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a client with an open call waits in silence before it sends a heartbeat to a gateway with replicas. While
 /// those have no answer, the transport dials the other replicas.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// The time that a reading of the gateway's clock may take to return. Any further wait has preceded the reading.
+const MAX_READING_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct Command {
     pub call: Call,
@@ -33,6 +38,27 @@ struct OpenCall {
     command: Command,
     /// The copies that were sent under the call's current id.
     copy_count: u32,
+    date: Date,
+}
+
+/// A change of a control first reads the gateway's clock. Each of its copies keeps that date, however long it is delayed.
+#[derive(Clone, Copy)]
+enum Date {
+    Unneeded,
+    Unread { start_time: Instant },
+    Read(Arrival),
+}
+
+impl OpenCall {
+    fn create_copy(&self) -> Call {
+        match self.date {
+            Date::Unneeded => self.command.call.clone(),
+            Date::Unread { .. } => Call::GetArrivalTime,
+            Date::Read(arrival) => {
+                Call::Dated(Box::new(DatedCall { arrival, call: self.command.call.clone() }))
+            }
+        }
+    }
 }
 
 pub(super) enum Link {
@@ -146,7 +172,7 @@ impl Connection {
                         return;
                     }
                     let now = Instant::now();
-                    new_commands.drain(..).for_each(|command| self.start_call(command, now));
+                    new_commands.drain(..).for_each(|command| self.add_command(command, now));
                 }
                 Some(events) = self.link.receive_events() => events.into_iter().for_each(|event| self.handle_event(event)),
                 () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
@@ -159,9 +185,29 @@ impl Connection {
         }
     }
 
-    fn start_call(&mut self, command: Command, send_time: Instant) {
+    fn add_command(&mut self, command: Command, now: Instant) {
+        let needs_date = command.call.can_be_superseded() && command.call.get_arrival().is_none();
+        self.start_call(
+            command,
+            if needs_date { Date::Unread { start_time: now } } else { Date::Unneeded },
+            now,
+        );
+    }
+
+    fn record_date(&mut self, call_id: u64, time_us: u64) {
+        let Some(Date::Unread { start_time }) = self.calls.get(&call_id).map(|(call, _)| call.date) else {
+            return;
+        };
+        let waited_us = start_time.elapsed().saturating_sub(MAX_READING_DELAY).as_micros() as u64;
+        let date = Date::Read(Arrival { time_us: time_us.saturating_sub(waited_us), is_upper_bound: false });
+        if let Some(OpenCall { command, .. }) = self.remove_call(call_id) {
+            self.schedule_call(call_id, OpenCall { command, copy_count: 0, date }, Instant::now());
+        }
+    }
+
+    fn start_call(&mut self, command: Command, date: Date, send_time: Instant) {
         self.next_call_id += 1;
-        self.schedule_call(self.next_call_id, OpenCall { command, copy_count: 0 }, send_time);
+        self.schedule_call(self.next_call_id, OpenCall { command, copy_count: 0, date }, send_time);
     }
 
     fn schedule_call(&mut self, call_id: u64, call: OpenCall, send_time: Instant) {
@@ -206,7 +252,12 @@ impl Connection {
     }
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
-        let Some(OpenCall { command, copy_count }) = self.remove_call(call_id) else { return };
+        if let Ok(Reply::ArrivalTime { time_us }) = reply
+            && self.calls.get(&call_id).is_some_and(|(call, _)| call.command.call.can_be_superseded())
+        {
+            return self.record_date(call_id, time_us);
+        }
+        let Some(OpenCall { command, copy_count, date }) = self.remove_call(call_id) else { return };
         if let (Ok(reply), Some(_)) = (&reply, command.call.get_setting()) {
             self.finish_superseded_calls(call_id, &command.call, reply);
         }
@@ -215,9 +266,9 @@ impl Connection {
                 let send_time = Instant::now() + Duration::from_millis(delay_ms.into());
                 // Under a new id, the call would replace the value of a later one.
                 if command.call.get_setting().is_some() {
-                    self.schedule_call(call_id, OpenCall { command, copy_count }, send_time);
+                    self.schedule_call(call_id, OpenCall { command, copy_count, date }, send_time);
                 } else {
-                    self.start_call(command, send_time);
+                    self.start_call(command, date, send_time);
                 }
             }
             // A new call could again take longer than the resend interval, so this one asks for its stored refusal.
@@ -228,11 +279,11 @@ impl Connection {
                         Call::SubmitPayment { .. } | Call::WithdrawBond { .. }
                     ) =>
             {
-                self.schedule_call(call_id, OpenCall { command, copy_count: 0 }, Instant::now());
+                self.schedule_call(call_id, OpenCall { command, copy_count: 0, date }, Instant::now());
             }
             // A refusal means that the call had no effect, but the gateway may have accepted a later copy.
             Err(error) if copy_count > 1 && may_accept_later_copy(&command.call, &error) => {
-                self.start_call(command, Instant::now());
+                self.start_call(command, date, Instant::now());
             }
             // The send fails only if the caller no longer waits.
             reply => drop(command.reply_sender.send(reply)),
@@ -242,7 +293,11 @@ impl Connection {
     /// Gives `reply` to the open calls whose value `call` has replaced. A restarted gateway would apply their copies.
     fn finish_superseded_calls(&mut self, call_id: u64, call: &Call, reply: &Reply) {
         let is_superseded = |id: &u64, (open, _): &mut (OpenCall, _)| {
-            *id < call_id && open.command.call.get_setting() == call.get_setting()
+            let is_earlier = match open.command.call.get_arrival().zip(call.get_arrival()) {
+                Some((other, own)) => (other.time_us, *id) < (own.time_us, call_id),
+                None => *id < call_id,
+            };
+            is_earlier && open.command.call.get_setting() == call.get_setting()
         };
         for (id, (open, send_time)) in self.calls.extract_if(is_superseded) {
             self.send_times.remove(&(send_time, id));
@@ -258,7 +313,7 @@ impl Connection {
                 self.remove_call(call_id).filter(|call| !call.command.reply_sender.is_closed())
             {
                 call.copy_count += 1;
-                due_calls.push((call_id, call.command.call.clone()));
+                due_calls.push((call_id, call.create_copy()));
                 self.schedule_call(call_id, call, now + RESEND_INTERVAL);
             }
         }

@@ -3,6 +3,7 @@
 //! Amounts are in minor units and prices are encoded as in [`vireo_market::Instrument::parse_price`]. Every call
 //! is idempotent, so a caller repeats it until it has a reply. Every `*_ledger_ms` field is on ledger time.
 
+mod arrival;
 mod calls;
 mod client;
 mod connection;
@@ -20,6 +21,7 @@ mod terms_amount;
 mod updates;
 mod users;
 
+pub use arrival::*;
 pub use calls::*;
 pub use client::*;
 pub use controls::*;

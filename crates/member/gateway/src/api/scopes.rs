@@ -136,6 +136,7 @@ impl Call {
             | Self::ResumeOrder { member, .. }
             | Self::CheckOrder { member, .. }
             | Self::HoldOrder { member, .. }
+            | Self::AnnounceOrder { member, .. }
             | Self::RequestPrices { member, .. }
             | Self::AcceptPrice { member, .. }
             | Self::CancelOrder { member, .. }
@@ -164,10 +165,13 @@ impl Call {
             Self::GetBond { .. }
             | Self::GetVenue { .. }
             | Self::GetBlockTime { .. }
+            | Self::GetArrivalTime
             | Self::CheckMarket { .. }
             | Self::GetPricePublication { .. }
             | Self::ListMarketUpdates { .. } => Requirement::AnyUser(Scopes::ALL),
-            Self::Challenge { .. } | Self::WithdrawBond { .. } | Self::ForUser(_) => Requirement::Operator,
+            Self::Challenge { .. } | Self::WithdrawBond { .. } | Self::ForUser(_) | Self::Dated(_) => {
+                Requirement::Operator
+            }
         }
     }
 }

@@ -50,7 +50,9 @@ pub struct UserCall {
 impl BorshDeserialize for UserCall {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         match <(Actor, u8)>::deserialize_reader(reader)? {
-            (_, Call::FOR_USER_TAG) => Err(io::Error::new(io::ErrorKind::InvalidData, "ForUser is nested")),
+            (_, Call::FOR_USER_TAG | Call::DATED_TAG) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, "ForUser holds a ForUser or a Dated"))
+            }
             (actor, tag) => Ok(Self { actor, call: Call::deserialize_variant(reader, tag)? }),
         }
     }

@@ -4,22 +4,28 @@ use std::{
     io::{self, IoSlice},
     net::Shutdown,
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
 
+use futures_util::FutureExt;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     sync::oneshot,
+    task::unconstrained,
     time::{Instant, Sleep, sleep, timeout},
 };
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
-use super::ConnectionSlot;
+use super::{ConnectionSlot, Protocol, arrival_clock::read_dated_bytes};
+use crate::api::Arrival;
 
 /// Without these two limits, the kernel grows each of a socket's buffers to several MiB.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 16 << 10;
@@ -40,15 +46,29 @@ impl Connection {
             Either::Left(socket) => socket,
             Either::Right(tls) => tls.get_ref().0,
         };
-        InputMonitor(socket.stream.clone())
+        InputMonitor { stream: socket.stream.clone(), arrival_us: socket.arrival_us.clone() }
     }
 }
 
 /// Detects the end of a connection's input without reading it. The socket stays open while a monitor exists.
 #[derive(Clone)]
-pub struct InputMonitor(Arc<TcpStream>);
+pub struct InputMonitor {
+    stream: Arc<TcpStream>,
+    arrival_us: Arc<AtomicU64>,
+}
 
 impl InputMonitor {
+    /// Returns the arrival of the bytes that were last read. The kernel merges the end of input, and its time, into unread ones.
+    pub fn get_arrival(&self) -> Arrival {
+        let is_upper_bound = unconstrained(self.wait_until_closed()).now_or_never().is_some();
+        Arrival { time_us: self.arrival_us.load(Ordering::Relaxed), is_upper_bound }
+    }
+
+    async fn wait_until_closed(&self) {
+        // This interest includes the end of input but, unlike `READABLE`, no unread bytes, such as TLS's closing message.
+        _ = self.stream.ready(Interest::PRIORITY).await;
+    }
+
     /// Returns the output of `future`, or `None` after `duration` or once the peer has closed its sending side.
     pub async fn run_until_closed<T>(
         &self,
@@ -58,8 +78,7 @@ impl InputMonitor {
         tokio::select! {
             biased;
             result = timeout(duration, future) => result.ok(),
-            // This interest includes the end of input but, unlike `READABLE`, no unread bytes, such as TLS's closing message.
-            _ = self.0.ready(Interest::PRIORITY) => None,
+            () = self.wait_until_closed() => None,
         }
     }
 }
@@ -67,24 +86,27 @@ impl InputMonitor {
 /// A TCP stream whose reads and writes fail once `eviction` has completed.
 pub struct Socket {
     stream: Arc<TcpStream>,
+    protocol: Protocol,
+    /// When the bytes that were last read reached the host.
+    arrival_us: Arc<AtomicU64>,
     eviction: oneshot::Receiver<()>,
     /// Present once the sending side is shut down: the timer that ends the shutdown, and its latest deadline.
     drain: Option<(Pin<Box<Sleep>>, Instant)>,
 }
 
 impl Socket {
-    /// The kernel closes the connection if its peer accepts none of the waiting output for `write_timeout`.
+    /// The kernel closes the connection if its peer accepts none of the waiting output for the protocol's write timeout.
     pub(super) fn new(
         stream: TcpStream,
         eviction: oneshot::Receiver<()>,
-        write_timeout: Duration,
+        protocol: Protocol,
     ) -> io::Result<Self> {
         let options = SockRef::from(&stream);
         options.set_tcp_nodelay(true)?;
         options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
         options.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        options.set_tcp_user_timeout(Some(write_timeout))?;
-        Ok(Self { stream: Arc::new(stream), eviction, drain: None })
+        options.set_tcp_user_timeout(Some(protocol.get_write_timeout()))?;
+        Ok(Self { stream: Arc::new(stream), protocol, arrival_us: Arc::default(), eviction, drain: None })
     }
 
     /// Also registers the task of `context` to be woken by an eviction.
@@ -119,14 +141,24 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.poll_transfer(context, TcpStream::poll_read_ready, |stream| stream.try_read_buf(buffer))
-            .map_ok(drop)
+        let mut arrival_us = 0;
+        let byte_count = ready!(self.poll_transfer(context, TcpStream::poll_read_ready, |stream| {
+            let read_bytes = || read_dated_bytes(stream, buffer.initialize_unfilled());
+            let (byte_count, time_us) = stream.try_io(Interest::READABLE, read_bytes)?;
+            arrival_us = time_us;
+            Ok(byte_count)
+        }))?;
+        buffer.advance(byte_count);
+        if byte_count > 0 {
+            self.arrival_us.store(arrival_us, Ordering::Relaxed);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream.try_write(bytes))
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -134,7 +166,19 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream.try_write_vectored(slices))
+        match ready!(
+            self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream
+                .try_write_vectored(slices))
+        ) {
+            // The peer's remaining requests must still run, and a read fails after the last of them.
+            Err(error)
+                if self.protocol.outlives_peer()
+                    && matches!(error.kind(), io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset) =>
+            {
+                Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()))
+            }
+            result => Poll::Ready(result),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

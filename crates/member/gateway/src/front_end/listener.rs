@@ -17,7 +17,7 @@ use tokio_util::either::Either;
 use vireo_runtime::NodeConfig;
 use vireo_transport::{accept_socket, bind_listener, bind_shared_listener};
 
-use super::{Connection, Protocol, Socket, slots::SlotTable};
+use super::{Connection, Protocol, Socket, arrival_clock::enable_timestamps, slots::SlotTable};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
@@ -42,6 +42,7 @@ impl Listener {
         let tls = tls_files.map(|(certificate_file, key_file)| load_acceptor(certificate_file, key_file));
         let tls = tls.transpose()?;
         let socket = bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        enable_timestamps(&socket)?;
         Ok(Self {
             socket,
             shared_socket: None,
@@ -60,7 +61,9 @@ impl Listener {
         };
         let bind_socket =
             |address| bind_shared_listener(address).with_context(|| format!("cannot listen on {address}"));
-        Ok(Self { shared_socket: address.map(bind_socket).transpose()?, ..self })
+        let shared_socket = address.map(bind_socket).transpose()?;
+        shared_socket.iter().try_for_each(enable_timestamps)?;
+        Ok(Self { shared_socket, ..self })
     }
 
     /// Exports the number of open connections, for as long as the result lives.
@@ -104,9 +107,9 @@ impl Listener {
 
     fn start_handshake(&mut self, stream: TcpStream, address: SocketAddr) {
         let (slot, eviction) = self.slots.allocate_slot(address.ip());
-        let (tls, write_timeout) = (self.tls.clone(), self.protocol.get_write_timeout());
+        let (tls, protocol) = (self.tls.clone(), self.protocol);
         self.handshakes.spawn(async move {
-            let stream = Socket::new(stream, eviction, write_timeout)?;
+            let stream = Socket::new(stream, eviction, protocol)?;
             let stream = match tls {
                 Some(tls) => {
                     Either::Right(tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??)

@@ -3,6 +3,7 @@
 //! A front end is a client of the native API over an in-process connection. It runs on its own threads, so
 //! parsing and TLS never delay the core.
 
+mod arrival_clock;
 mod budget;
 mod clock;
 mod connection;
@@ -15,6 +16,7 @@ mod trades;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
+pub(crate) use arrival_clock::read_arrival_clock_us;
 pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use clock::LedgerClock;
 pub use connection::{Connection, InputMonitor, Socket};
@@ -49,6 +51,11 @@ impl Protocol {
             // A Logon thus discards the unread output of the member's previous connection.
             Self::Fix => 1,
         }
+    }
+
+    /// Whether a connection is read to its end although its peer has closed it. FIX recovers such input by a resend.
+    fn outlives_peer(self) -> bool {
+        self == Self::Rest
     }
 
     fn get_write_timeout(self) -> Duration {

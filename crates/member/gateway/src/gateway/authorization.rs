@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 
 use vireo_crypto::PublicKey;
 
-use super::{GatewayCore, calls::create_unread_copies_error};
+use super::{
+    GatewayCore,
+    calls::create_unread_copies_error,
+    control_order::{ControlWrite, create_superseded_error},
+};
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
-    api::{Actor, ApiError, AuditAction, Call, ErrorCode, Requirement, Scopes, UserCall},
+    api::{Actor, ApiError, Arrival, AuditAction, Call, DatedCall, ErrorCode, Requirement, Scopes, UserCall},
     context::{CallResult, Caller},
     copies::UnverifiedChange,
 };
@@ -86,7 +90,27 @@ fn describe_change(call: &Call) -> Option<AuditAction> {
 }
 
 impl GatewayCore {
+    /// Returns whether an earlier process has turned the kill switch on since `arrival_us`.
+    fn precedes_stored_kill_switch(&self, account: AccountIndex, arrival_us: u64) -> bool {
+        let (context, age_ms) = (&self.context, (self.read_arrival_clock_us() - arrival_us) / 1_000);
+        let on_unix_ms =
+            context.log.kill_switch_end_times_ms.get(&context.accounts[account].keys.get_account());
+        arrival_us < self.start_us
+            && context.accounts[account].controls.is_kill_switch_on
+            && on_unix_ms
+                .is_some_and(|unix_ms| context.get_receipt_time_ms() < unix_ms.saturating_add(age_ms))
+    }
+
     pub(super) fn authorize_and_execute(&mut self, caller: Caller, call: Call) -> CallResult {
+        let now_us = self.read_arrival_clock_us();
+        let (stated_arrival, call) = match call {
+            Call::Dated(dated) => {
+                let DatedCall { arrival, call } = *dated;
+                (Some(Arrival { time_us: arrival.time_us.min(now_us), ..arrival }), call)
+            }
+            call => (None, call),
+        };
+        let arrival = stated_arrival.unwrap_or(Arrival { time_us: now_us, is_upper_bound: false });
         let (named_actor, call) = match call {
             Call::ForUser(user_call) => {
                 let UserCall { actor, call } = *user_call;
@@ -103,14 +127,29 @@ impl GatewayCore {
         context.accounts.subscribe_idle_reader(&caller.key);
         let (account, accepted_scopes) = (authority.account, authority.accepted_scopes);
         let setting = call.get_setting().map(|(_, setting)| setting);
-        let is_repeat =
-            setting.is_some_and(|setting| context.accounts[account].has_applied_call(caller, setting));
-        let Some(action) = describe_change(&call).filter(|_| !is_repeat) else {
-            return self.execute_call(caller, authority, call);
+        let Some(write) = ControlWrite::from_call(&call) else {
+            return self.execute_call(caller, authority, arrival.time_us, call);
         };
-        let actor = authority.get_actor(&context.accounts, caller);
-        let was_kill_switch_on = context.accounts[account].controls.is_kill_switch_on;
-        let reply = self.execute_call(caller, authority, call)?;
+        // A front end's call ids do not follow the arrivals of its requests.
+        let is_repeat = |setting: &_| {
+            context.accounts[account].has_applied_call(caller, *setting)
+                && !stated_arrival
+                    .is_some_and(|arrival| self.control_order.is_latest(account, *setting, arrival))
+        };
+        if let Some(setting) = setting.filter(is_repeat) {
+            return self.report_setting(caller, account, setting);
+        }
+        if self.control_order.is_superseded(account, &write, arrival)
+            || (matches!(call, Call::SetKillSwitch { is_on: false, .. })
+                && self.precedes_stored_kill_switch(account, arrival.time_us))
+        {
+            return Err(create_superseded_error());
+        }
+        let (action, actor) = (describe_change(&call), authority.get_actor(&self.context.accounts, caller));
+        let was_kill_switch_on = self.context.accounts[account].controls.is_kill_switch_on;
+        let reply = self.execute_call(caller, authority, arrival.time_us, call)?;
+        self.control_order.record_change(account, write, arrival.time_us, now_us);
+        let Some(action) = action else { return Ok(reply) };
         self.context.append_audit_entry(account, actor.user_id.clone(), action);
         if let Some(setting) = setting.filter(|_| !self.context.copies.is_restored()) {
             let change = UnverifiedChange { account, setting, actor, accepted_scopes, was_kill_switch_on };

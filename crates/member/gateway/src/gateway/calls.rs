@@ -59,27 +59,34 @@ impl GatewayCore {
         self.context.get_receipt_time_ms().max(ledger_unix_ms.unwrap_or(0))
     }
 
+    pub(super) fn read_arrival_clock_us(&self) -> u64 {
+        (self.arrival_clock)(self.context.now_ms)
+    }
+
     fn submit_order(
         &mut self,
         caller: Caller,
-        account: AccountIndex,
+        (account, arrival_us): (AccountIndex, u64),
         order: NewOrder,
         kind: SubmissionKind,
     ) -> CallResult {
-        let unix_ms = self.get_receipt_time_ms();
-        let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
+        let (unix_ms, now_us) = (self.get_receipt_time_ms(), self.read_arrival_clock_us());
+        let (Self { context, orders, reads, waiting_orders, .. }, order_id) = (self, order.order_id.clone());
+        let waiting = waiting_orders.get_order(account, &order_id, arrival_us);
         if kind == SubmissionKind::Resumed {
             context.accounts[account].held_orders.mark_resumed(&order_id);
         }
         // A duplicate must not cancel an original that followed the kill switch.
         let is_cancelled = kind == SubmissionKind::Cancelled
-            || (context.has_kill_switch_missed(account, &order, kind, unix_ms)
+            || ((waiting.is_cancelled || context.has_kill_switch_missed(account, &order, kind, unix_ms))
                 && orders.check_order(context, account, &order)
                     == Ok(Some(Reply::OrderChecked { is_new: true })));
-        let result = orders.submit_order(context, reads, caller, account, order);
+        let waited_ms = (now_us - waiting.arrival_us) / 1_000;
+        let result = orders.submit_waiting_order(context, reads, caller, account, order, waited_ms);
         if matches!(result, Err(ApiError { code: ErrorCode::Overloaded, .. })) {
             return result;
         }
+        waiting_orders.remove_order(account, &order_id);
         let is_cancelled = context.accounts[account].held_orders.remove_order(&order_id) || is_cancelled;
         if is_cancelled && result.is_ok() {
             orders.stop_order(context, account, &order_id);
@@ -87,20 +94,45 @@ impl GatewayCore {
         result
     }
 
-    pub(super) fn execute_call(&mut self, caller: Caller, authority: Authority, call: Call) -> CallResult {
-        let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
-        let account = authority.account;
-        let setting = call.get_setting().map(|(_, setting)| setting);
-        match call {
-            _ if setting
-                .is_some_and(|setting| context.accounts[account].has_applied_call(caller, setting)) =>
+    /// Turns the `NotFound` of an announced order into `Unavailable`, so that the caller asks again after its submission.
+    fn defer_if_announced(&self, account: AccountIndex, order_id: &str, result: CallResult) -> CallResult {
+        match result {
+            Err(ApiError { code: ErrorCode::NotFound, .. })
+                if self.waiting_orders.is_announced(account, order_id) =>
             {
-                match setting {
-                    Some(Setting::Venues) => Ok(Some(get_venues(context, account))),
-                    Some(Setting::CreditLimits | Setting::Holds) => get_credit(context, caller, account),
-                    _ => get_controls(context, caller, account),
-                }
+                Err(ApiError::new(
+                    ErrorCode::Unavailable,
+                    format!("order_id {order_id:?} waits for its submission"),
+                ))
             }
+            result => result,
+        }
+    }
+
+    pub(super) fn report_setting(
+        &mut self,
+        caller: Caller,
+        account: AccountIndex,
+        setting: Setting,
+    ) -> CallResult {
+        match setting {
+            Setting::Venues => Ok(Some(get_venues(&self.context, account))),
+            Setting::CreditLimits | Setting::Holds => get_credit(&mut self.context, caller, account),
+            Setting::Limits | Setting::KillSwitch => get_controls(&mut self.context, caller, account),
+        }
+    }
+
+    pub(super) fn execute_call(
+        &mut self,
+        caller: Caller,
+        authority: Authority,
+        arrival_us: u64,
+        call: Call,
+    ) -> CallResult {
+        let (account, now_us) = (authority.account, self.read_arrival_clock_us());
+        let Self { context, orders, dealers, payments, watcher, reads, waiting_orders, .. } = self;
+        match call {
+            Call::GetArrivalTime => Ok(Some(Reply::ArrivalTime { time_us: now_us })),
             Call::GetControls { .. } | Call::ListUsers { .. } | Call::ChangeUser { .. }
                 if !context.copies.is_restored() && !context.is_takeover =>
             {
@@ -135,6 +167,7 @@ impl GatewayCore {
                     orders.cancel_orders(context, account);
                 }
                 if is_on || context.accounts[account].controls.is_kill_switch_on {
+                    waiting_orders.record_kill_switch(account, if is_on { now_us } else { arrival_us });
                     let unix_ms = self.get_receipt_time_ms();
                     self.context.record_kill_switch_use(account, unix_ms);
                 } else {
@@ -157,11 +190,24 @@ impl GatewayCore {
                 }
                 Ok(Some(Reply::OrderHeld))
             }
+            Call::AnnounceOrder { order_id, .. } => {
+                if account >= context.complete_account_count {
+                    waiting_orders.announce_order(account, order_id, arrival_us)?;
+                }
+                Ok(Some(Reply::OrderHeld))
+            }
             call if account >= context.complete_account_count => {
-                // A restored order would resume before the caller repeats its cancellation.
-                if let Call::CancelOrder { order_id, .. } = call {
-                    orders.stop_order(context, account, &order_id);
-                    context.accounts[account].held_orders.cancel_order(&order_id);
+                match call {
+                    // A restored order would resume before the caller repeats its cancellation.
+                    Call::CancelOrder { order_id, .. } => {
+                        orders.stop_order(context, account, &order_id);
+                        context.accounts[account].held_orders.cancel_order(&order_id);
+                        waiting_orders.cancel_order(account, &order_id, now_us);
+                    }
+                    Call::SubmitOrder { order, .. } => {
+                        waiting_orders.announce_order(account, order.order_id, arrival_us)?
+                    }
+                    _ => {}
                 }
                 Err(ApiError::new(ErrorCode::Unavailable, "the gateway is catching up"))
             }
@@ -175,17 +221,32 @@ impl GatewayCore {
             }
             Call::GetVenues { .. } => Ok(Some(get_venues(context, account))),
             Call::SetVenues { member, venues } => set_venues(context, caller, member, account, venues),
-            Call::SubmitOrder { order, .. } => self.submit_order(caller, account, order, SubmissionKind::New),
+            Call::SubmitOrder { order, .. } => {
+                self.submit_order(caller, (account, arrival_us), order, SubmissionKind::New)
+            }
             Call::ResumeOrder { order, .. } => {
-                self.submit_order(caller, account, order, SubmissionKind::Resumed)
+                self.submit_order(caller, (account, arrival_us), order, SubmissionKind::Resumed)
             }
             Call::SubmitCancelledOrder { order, .. } => {
-                self.submit_order(caller, account, order, SubmissionKind::Cancelled)
+                self.submit_order(caller, (account, arrival_us), order, SubmissionKind::Cancelled)
             }
             Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
             Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {
-                orders.accept_price(context, reads, caller, account, order_id, (dealer, quote_id))
+                let is_cancelled = waiting_orders.get_order(account, &order_id, arrival_us).is_cancelled
+                    && !orders.has_order(context, account, &order_id);
+                let reply = orders.accept_price(
+                    context,
+                    reads,
+                    caller,
+                    account,
+                    order_id.clone(),
+                    (dealer, quote_id),
+                )?;
+                if is_cancelled {
+                    orders.stop_order(context, account, &order_id);
+                }
+                Ok(reply)
             }
             Call::CheckOrder { order, .. } => {
                 orders.check_order_on_ledger(context, reads, caller, account, order)
@@ -194,9 +255,16 @@ impl GatewayCore {
                 if let Some(order) = context.accounts[account].held_orders.cancel_order(&order_id) {
                     orders.insert_held_order(context, account, order)?;
                 }
-                orders.cancel_order(context, reads, caller, account, order_id)
+                if !orders.has_order(context, account, &order_id) {
+                    waiting_orders.cancel_order(account, &order_id, now_us);
+                }
+                let result = orders.cancel_order(context, reads, caller, account, order_id.clone());
+                self.defer_if_announced(account, &order_id, result)
             }
-            Call::GetOrder { order_id, .. } => orders.get_order(context, reads, caller, account, order_id),
+            Call::GetOrder { order_id, .. } => {
+                let result = orders.get_order(context, reads, caller, account, order_id.clone());
+                self.defer_if_announced(account, &order_id, result)
+            }
             Call::Quote { request_id, prices, lifetime_ms, .. } => dealers.handle_call(
                 context,
                 caller,
@@ -248,7 +316,7 @@ impl GatewayCore {
             Call::ListAuditEntries { first_index, max_count, .. } => {
                 list_audit_entries(context, caller, account, first_index, max_count)
             }
-            Call::ForUser(_) => Err(create_argument_error("ForUser is nested")),
+            Call::ForUser(_) | Call::Dated(_) => Err(create_argument_error("ForUser or Dated is nested")),
             Call::ListReceipts { first_sequence, max_count, .. } => {
                 reads.list_receipts(context, caller, account, first_sequence, max_count)
             }

@@ -3,9 +3,11 @@
 mod authorization;
 mod calls;
 mod changes;
+mod control_order;
 mod early_calls;
 mod ledger_updates;
 mod update_queue;
+mod waiting_orders;
 
 use std::{path::Path, sync::Arc};
 
@@ -27,7 +29,7 @@ use vireo_runtime::{
 };
 use vireo_wallet::Allocation;
 
-use self::update_queue::UpdateQueue;
+use self::{control_order::ControlOrder, update_queue::UpdateQueue, waiting_orders::WaitingOrders};
 use crate::{
     accounts::{Accounts, Holder},
     api::{Call, EventKind, Failure, MembersFile, Reply},
@@ -40,7 +42,7 @@ use crate::{
     distributions::Distributions,
     event_buffer::EventBuffer,
     event_cache::EventCache,
-    front_end::{Directory, LedgerClock},
+    front_end::{Directory, LedgerClock, read_arrival_clock_us},
     history::History,
     ledger_clients::LedgerClients,
     log::LogWriter,
@@ -54,6 +56,9 @@ use crate::{
     watcher::Watcher,
 };
 
+/// The origin of the arrival clock without front ends. It leaves room for the dates of requests from before the start.
+const SIMULATED_START_US: u64 = 1 << 40;
+
 pub struct GatewayCore {
     context: Context,
     orders: Orders,
@@ -66,7 +71,13 @@ pub struct GatewayCore {
     ledger_updates: UpdateQueue,
     event_cache: EventCache,
     early_calls: Vec<(Caller, Call)>,
+    control_order: ControlOrder,
+    waiting_orders: WaitingOrders,
     ledger_clock: Option<LedgerClock>,
+    /// Returns the time of the clock of [`crate::api::Arrival`], given the current `now_ms`.
+    arrival_clock: fn(u64) -> u64,
+    /// On that clock.
+    start_us: u64,
     is_lease_missing: bool,
 }
 
@@ -141,7 +152,11 @@ impl GatewayCore {
             ledger_updates: UpdateQueue::new(restored.updates),
             event_cache,
             early_calls: Vec::new(),
+            control_order: ControlOrder::default(),
+            waiting_orders: WaitingOrders::default(),
             ledger_clock: None,
+            arrival_clock: |now_ms| SIMULATED_START_US + now_ms * 1_000,
+            start_us: SIMULATED_START_US,
             is_lease_missing: false,
         })
     }
@@ -205,8 +220,10 @@ impl GatewayCore {
         self
     }
 
+    /// Shares `ledger_clock` and the process's arrival clock with the front ends, which date their calls by them.
     pub(crate) fn with_ledger_clock(self, ledger_clock: LedgerClock) -> Self {
-        Self { ledger_clock: Some(ledger_clock), ..self }
+        let (arrival_clock, start_us) = (|_| read_arrival_clock_us(), read_arrival_clock_us());
+        Self { ledger_clock: Some(ledger_clock), arrival_clock, start_us, ..self }
     }
 
     pub(crate) fn with_venue_lists(mut self, lists: VenueLists) -> Self {
@@ -452,6 +469,7 @@ impl GatewayCore {
         self.advance_copies();
         self.apply_ledger_updates();
         self.release_early_calls();
+        self.waiting_orders.expire_announcements(self.context.now_ms, self.context.complete_account_count);
         self.event_cache.advance(self.context.now_ms, &self.context.log);
         self.dealers.prepare_round(&mut self.context);
         for (account, asset) in self.dealers.take_starved_assets() {

@@ -25,15 +25,32 @@ impl Orders {
         account: AccountIndex,
         order: NewOrder,
     ) -> CallResult {
+        self.submit_waiting_order(context, reads, caller, account, order, 0)
+    }
+
+    /// Submits an order that reached the gateway's host `waited_ms` ago.
+    pub fn submit_waiting_order(
+        &mut self,
+        context: &mut Context,
+        reads: &mut Reads,
+        caller: Caller,
+        account: AccountIndex,
+        order: NewOrder,
+        waited_ms: u64,
+    ) -> CallResult {
         let nullifier = compute_nullifier(context, account, &order.order_id);
         let Some((fingerprint, first_sequence)) = self.find_original(context, account, &nullifier) else {
-            return self.accept_order(context, caller, account, nullifier, order);
+            return self.accept_order(context, caller, account, nullifier, order, waited_ms);
         };
         if let (None, Some(sequence)) = (fingerprint, first_sequence) {
             return reads.read_original(context, caller, account, order, sequence, false);
         }
         check_repetition(&order, fingerprint, None)?;
         self.get_order(context, reads, caller, account, order.order_id)
+    }
+
+    pub fn has_order(&self, context: &Context, account: AccountIndex, order_id: &str) -> bool {
+        self.find_original(context, account, &compute_nullifier(context, account, order_id)).is_some()
     }
 
     /// Returns the fingerprint of the known order with `nullifier`, and the account sequence of its trade's first event.
@@ -60,6 +77,7 @@ impl Orders {
         account: AccountIndex,
         nullifier: Nullifier,
         order: NewOrder,
+        waited_ms: u64,
     ) -> CallResult {
         if let Err(error) = self.check_new_order(context, account, &order) {
             if error.code == ErrorCode::Overloaded && order.received_unix_ms.is_some() {
@@ -67,7 +85,7 @@ impl Orders {
             }
             return Err(error);
         }
-        self.store_order(context, account, nullifier, order);
+        self.store_order(context, account, nullifier, order, waited_ms);
         report_status(context, caller, self.orders[&nullifier].create_status(nullifier), false)
     }
 
@@ -77,11 +95,12 @@ impl Orders {
         account: AccountIndex,
         nullifier: Nullifier,
         order: NewOrder,
+        waited_ms: u64,
     ) {
         let client = context.accounts[account].keys.get_account();
         let is_held = context.accounts[account].held_orders.expects_new_order(&order.order_id);
         self.record_latest_header(context);
-        let (lifetime, bounds) = Lifetime::start(context, &self.block_rate, &order, is_held);
+        let (lifetime, bounds) = Lifetime::start(context, &self.block_rate, &order, is_held, waited_ms);
         let stored = StoredOrder { client, order, attempt_count: 0, lifetime, failure: None };
         context.log.append_change(LogRecord::OrderAccepted(stored.clone()));
         context.log.run_after_sync(SyncAction::ConfirmOrder(nullifier));
@@ -102,6 +121,7 @@ impl Orders {
                 account,
                 compute_nullifier(context, account, &order.order_id),
                 order,
+                0,
             ),
             // The held order is already marked as cancelled, so the call has had an effect.
             Err(ApiError { code: ErrorCode::Overloaded, message, .. }) => {

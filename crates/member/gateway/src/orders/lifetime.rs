@@ -53,17 +53,20 @@ impl Lifetime {
     /// Starts the lifetime of a valid `order` that is accepted now.
     ///
     /// `is_held` means that a front end of this process has received the order, and has had no answer to it yet.
+    /// `waited_ms` is the age of an order without a `received_unix_ms`.
     pub(super) fn start(
         context: &Context,
         block_rate: &BlockRate,
         order: &NewOrder,
         is_held: bool,
+        waited_ms: u64,
     ) -> (Self, AttemptBounds) {
         let lifetime_ms = order.get_lifetime_ms(&context.market);
         let unix_ms = context.get_receipt_time_ms();
-        let age_ms = order.received_unix_ms.map_or(0, |received_ms| unix_ms.saturating_sub(received_ms));
+        let age_ms =
+            order.received_unix_ms.map_or(waited_ms, |received_ms| unix_ms.saturating_sub(received_ms));
         // A front end's log is one more disk that may hold a finally failed order.
-        let lease_age_ms = if is_held { 0 } else { age_ms };
+        let lease_age_ms = if is_held || order.received_unix_ms.is_none() { 0 } else { age_ms };
         let lease_ms = (order.get_lease_duration_ms(&context.market).saturating_sub(lease_age_ms))
             .min(lifetime_ms.saturating_sub(age_ms));
         let remaining_ms = if lease_ms == 0 { 0 } else { lifetime_ms - age_ms };

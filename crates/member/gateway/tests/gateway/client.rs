@@ -179,6 +179,23 @@ async fn stop_repeating_a_setting_once_a_newer_one_is_confirmed() {
 }
 
 #[tokio::test]
+async fn keep_the_date_of_a_control_in_each_of_its_copies() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let refusal = ApiError::new(ErrorCode::Conflict, "superseded");
+    let is_dated = |call: &Call| matches!(call, Call::Dated(dated) if dated.arrival.time_us <= 7 && matches!(dated.call, Call::SetKillSwitch { .. }));
+
+    let (result, ()) = tokio::join!(client.set_kill_switch(parse_member(CLIENT), false), async {
+        gateway
+            .answer_call(|call| *call == Call::GetArrivalTime, Ok(Reply::ArrivalTime { time_us: 7 }))
+            .await;
+        gateway.answer_call(is_dated, Err(ApiError::new(ErrorCode::Unavailable, "starting"))).await;
+        gateway.answer_call(is_dated, Err(refusal.clone())).await;
+    });
+
+    assert_eq!(result, Err(refusal));
+}
+
+#[tokio::test]
 async fn deliver_events_while_a_resubmission_has_no_reply() {
     let (mut gateway, client) = ScriptedGateway::start().await;
     let mut stream = client.subscribe_events(false);

@@ -37,6 +37,7 @@ mod outages;
 mod payments;
 mod price_requests;
 mod repeated_requests;
+mod request_order;
 mod restarts;
 mod rule_adoption;
 mod second_starts;

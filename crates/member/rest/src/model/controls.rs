@@ -97,9 +97,25 @@ pub(crate) struct Controls {
     limits: Limits,
 }
 
+#[derive(Serialize, ToSchema)]
+pub(crate) struct KillSwitchState {
+    pub is_kill_switch_on: bool,
+    /// Null while a starting gateway cannot state all of them.
+    #[schema(required)]
+    pub limits: Option<Limits>,
+}
+
 impl Controls {
-    pub fn new(market: &Market, api::Controls { is_kill_switch_on, limits }: api::Controls) -> Self {
-        let instruments = limits.instruments.into_iter().filter_map(|(id, bounds)| {
+    /// Returns `None` if `market` lacks an instrument of the limits.
+    pub fn new(market: &Market, api::Controls { is_kill_switch_on, limits }: api::Controls) -> Option<Self> {
+        Some(Self { is_kill_switch_on, limits: Limits::new(market, limits)? })
+    }
+}
+
+impl Limits {
+    /// Returns `None` if `market` lacks an instrument of `limits`.
+    pub fn new(market: &Market, limits: api::DealerLimits) -> Option<Self> {
+        let instruments = limits.instruments.into_iter().map(|(id, bounds)| {
             let instrument = market.get_instrument(&id)?;
             Some(InstrumentLimits {
                 instrument: id,
@@ -108,14 +124,13 @@ impl Controls {
                 max_price: bounds.max_price.map(|price| instrument.format_price(price)),
             })
         });
-        let limits = Limits {
+        Some(Self {
             quote_lifetime_ms: limits.quote_lifetime_ms,
             max_client_reserved_percent: Some(limits.max_client_reserved_percent),
             max_client_unfilled_requests: Some(limits.max_client_unfilled_requests),
             is_restricted_to_instruments: limits.is_restricted_to_instruments,
-            instruments: instruments.collect(),
-        };
-        Self { is_kill_switch_on, limits }
+            instruments: instruments.collect::<Option<_>>()?,
+        })
     }
 }
 
@@ -141,5 +156,24 @@ impl Venues {
 impl From<Vec<VenueId>> for Venues {
     fn from(venues: Vec<VenueId>) -> Self {
         Self { venues: (!venues.is_empty()).then_some(venues) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_prover::testing::{BOND_ID, create_market_spec};
+
+    use super::*;
+
+    #[test]
+    fn format_no_limits_while_the_market_lacks_one_of_their_instruments() {
+        let market = create_market_spec().try_into().unwrap();
+        let count_entries = |ids: &[&str]| {
+            let instruments = ids.iter().map(|id| (id.parse().unwrap(), Default::default())).collect();
+            let limits = Limits::new(&market, api::DealerLimits { instruments, ..Default::default() });
+            limits.map(|limits| limits.instruments.len())
+        };
+
+        assert_eq!([count_entries(&[BOND_ID]), count_entries(&[BOND_ID, "LATER-BOND"])], [Some(1), None]);
     }
 }

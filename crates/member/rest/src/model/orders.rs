@@ -49,7 +49,7 @@ pub(crate) struct NewOrderLine {
 pub(crate) struct NewOrder {
     /// Unique for the member, and at most 128 bytes. One id gives at most one trade.
     #[schema(min_length = 1, max_length = 128, example = "order-1")]
-    order_id: String,
+    pub order_id: String,
     /// Several lines form a package, which one dealer fills whole or not at all.
     #[schema(min_items = 1, max_items = 128)]
     lines: Vec<NewOrderLine>,
@@ -71,7 +71,7 @@ pub(crate) struct NewOrder {
     /// of the tenor. Only a `netted` order can state a later one.
     #[schema(value_type = Option<String>, format = Date)]
     settlement_date: Option<Date>,
-    /// How long after its acceptance the order may trade. The default is four times `quote_timeout_ms` plus 26000, and
+    /// How long after its arrival the order may trade. The default is four times `quote_timeout_ms` plus 26000, and
     /// the minimum is `quote_timeout_ms` plus 2000. A repeated order keeps its first deadline.
     #[schema(maximum = 3600000)]
     lifetime_ms: Option<u64>,

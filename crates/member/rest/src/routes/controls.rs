@@ -1,20 +1,27 @@
 //! A member's limits, kill switch and venues.
 
 use axum::Json;
-use vireo_gateway::api::Scopes;
+use vireo_gateway::api::{self, Scopes};
 
 use crate::{
-    error::Result,
+    error::{Error, ErrorCode, ErrorResponse, Result},
     extract::{Body, Caller, NoFields, Query},
-    model::{Controls, KillSwitch, Limits, Venues},
+    model::{Controls, KillSwitch, KillSwitchState, Limits, Venues},
 };
+
+/// A response must not omit a limit, since a caller that edits it and sends it back would delete that limit.
+fn format_controls(caller: &Caller, controls: api::Controls) -> Result<Json<Controls>> {
+    Controls::new(&caller.get_market(), controls).map(Json).ok_or_else(|| {
+        Error::new(ErrorCode::Unavailable, "the gateway has yet to read an instrument that the limits name")
+    })
+}
 
 /// Get the member's limits and kill switch
 #[utoipa::path(get, path = "/v1/controls", tag = "dealers",
     responses((status = 200, description = "The controls in force.", body = Controls)))]
 pub(super) async fn get_controls(caller: Caller) -> Result<Json<Controls>> {
     let controls = caller.client.get_controls(caller.get_member()).await?;
-    Ok(Json(Controls::new(&caller.get_market(), controls)))
+    format_controls(&caller, controls)
 }
 
 /// Replace all the member's limits
@@ -33,7 +40,7 @@ pub(super) async fn set_limits(
         .create_user_client()
         .set_dealer_limits(caller.get_member(), limits.parse(&caller.get_market())?)
         .await?;
-    Ok(Json(Controls::new(&caller.get_market(), controls)))
+    format_controls(&caller, controls)
 }
 
 /// Turn the kill switch on or off
@@ -43,15 +50,22 @@ pub(super) async fn set_limits(
 ///
 /// Turning it off needs the scope `controls`.
 #[utoipa::path(put, path = "/v1/controls/kill-switch", tag = "dealers", request_body = KillSwitch,
-    responses((status = 200, description = "The controls in force, which are durable.", body = Controls)))]
+    responses(
+        (status = 200, description = "The controls in force, which are durable.", body = KillSwitchState),
+        (status = 409, description = "`conflict`: the switch was turned on after this request to turn it off arrived.", body = ErrorResponse),
+    ))]
 pub(super) async fn set_kill_switch(
     caller: Caller,
     _: Query<NoFields>,
     Body(switch): Body<KillSwitch>,
-) -> Result<Json<Controls>> {
+) -> Result<Json<KillSwitchState>> {
     caller.access.require_scopes(Scopes::for_kill_switch(switch.is_on))?;
-    let controls = caller.create_user_client().set_kill_switch(caller.get_member(), switch.is_on).await?;
-    Ok(Json(Controls::new(&caller.get_market(), controls)))
+    let api::Controls { is_kill_switch_on, limits } =
+        caller.create_user_client().set_kill_switch(caller.get_member(), switch.is_on).await?;
+    // The limits and the users share one copy at the settlement nodes.
+    let is_copy_read = caller.directory.borrow().credentials.are_users_current();
+    let limits = Limits::new(&caller.get_market(), limits).filter(|_| is_copy_read);
+    Ok(Json(KillSwitchState { is_kill_switch_on, limits }))
 }
 
 /// Get the venues that the member trusts

@@ -95,7 +95,7 @@ fn complete_document(document: &mut openapi::OpenApi) {
 
 /// Lists each route with the scopes of which its caller needs one.
 fn list_routes() -> Vec<(Scopes, Availability, UtoipaMethodRouter<Arc<Service>>)> {
-    use Availability::{AfterCatchUp, Always};
+    use Availability::{AfterAnnouncement, AfterCatchUp, Always};
     let [read, trade, quote, pay, controls, admin] =
         [Scope::Read, Scope::Trade, Scope::Quote, Scope::Pay, Scope::Controls, Scope::Admin]
             .map(Scopes::from);
@@ -103,7 +103,7 @@ fn list_routes() -> Vec<(Scopes, Availability, UtoipaMethodRouter<Arc<Service>>)
         (read, AfterCatchUp, routes!(market::get_status)),
         (read, AfterCatchUp, routes!(market::list_instruments)),
         (read, AfterCatchUp, routes!(market::list_members)),
-        (trade, AfterCatchUp, routes!(orders::submit_order)),
+        (trade, AfterAnnouncement, routes!(orders::submit_order)),
         (read, AfterCatchUp, routes!(order_list::list_orders)),
         (read, AfterCatchUp, routes!(trades::list_trades)),
         (read, AfterCatchUp, routes!(trades::get_disclosure)),
@@ -116,7 +116,6 @@ fn list_routes() -> Vec<(Scopes, Availability, UtoipaMethodRouter<Arc<Service>>)
         (quote, AfterCatchUp, routes!(dealers::submit_quote)),
         (quote, AfterCatchUp, routes!(dealers::decline_request)),
         (read, AfterCatchUp, routes!(controls::get_venues)),
-        (controls, AfterCatchUp, routes!(controls::set_venues)),
         (read, AfterCatchUp, routes!(credit::list_exposures)),
         (read, AfterCatchUp, routes!(obligation_list::list_obligations)),
         (read, AfterCatchUp, routes!(obligations::get_obligation)),
@@ -139,6 +138,7 @@ fn list_routes() -> Vec<(Scopes, Availability, UtoipaMethodRouter<Arc<Service>>)
         (read, Always, routes!(controls::get_controls)),
         (controls, Always, routes!(controls::set_limits)),
         (Scopes::for_kill_switch(true), Always, routes!(controls::set_kill_switch)),
+        (controls, Always, routes!(controls::set_venues)),
         (read, Always, routes!(credit::get_credit)),
         (controls, Always, routes!(credit::set_credit)),
         (read, Always, routes!(credit::get_holds)),

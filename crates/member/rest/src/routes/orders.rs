@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use vireo_gateway::api::OrderReport;
+use vireo_gateway::api::{Call, OrderReport};
 use vireo_protocol::Nullifier;
 
 use super::parameters::{MAX_PAGE_ITEMS, parse_wait};
@@ -42,12 +42,18 @@ pub(super) async fn submit_order(
     Query(parameters): Query<OrderParameters>,
     Body(order): Body<NewOrder>,
 ) -> Result<Json<Order>> {
+    let client = caller.create_dated_client();
+    // An outdated market would refuse valid terms.
+    if !caller.is_ready() {
+        client
+            .send_call(Call::AnnounceOrder { member: caller.get_member(), order_id: order.order_id.clone() })
+            .await?;
+        caller.wait_until_ready().await?;
+    }
     let market = caller.wait_for_market(&caller.identity.member, parameters.min_height).await?;
     let order = order.parse(&market)?;
-    report_order(&caller, parameters, async {
-        Ok(caller.client.submit_order(caller.get_member(), order).await?)
-    })
-    .await
+    report_order(&caller, parameters, async { Ok(client.submit_order(caller.get_member(), order).await?) })
+        .await
 }
 
 /// Get an order's status
@@ -86,10 +92,10 @@ pub(super) async fn cancel_order(
 ) -> Result<Json<Order>> {
     let send_cancellation =
         async || Ok(caller.client.cancel_order(caller.get_member(), order_id.clone()).await?);
-    if caller.is_ready() {
+    if parameters.wait_ms.is_none() && parameters.min_height.is_none() {
         return report_order(&caller, parameters, send_cancellation()).await;
     }
-    // Both parameters wait for the catch-up, after which a restored order resumes.
+    // Both parameters can wait or meet a limit, and the order must not trade meanwhile.
     parse_wait(parameters.wait_ms)?;
     if let Err(error @ Error { code: ErrorCode::Unavailable, .. }) = send_cancellation().await {
         return Err(error);

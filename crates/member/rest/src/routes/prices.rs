@@ -140,7 +140,7 @@ pub(super) async fn accept_price(
     Body(Acceptance { dealer, quote_id }): Body<Acceptance>,
 ) -> Result<Json<Order>> {
     report_order(&caller, parameters, async {
-        Ok(caller.client.accept_price(caller.get_member(), order_id, dealer, quote_id).await?)
+        Ok(caller.create_dated_client().accept_price(caller.get_member(), order_id, dealer, quote_id).await?)
     })
     .await
 }

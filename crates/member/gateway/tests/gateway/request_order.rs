@@ -1,0 +1,241 @@
+//! Calls that the core handles after one that reached the gateway's host later.
+
+use vireo_gateway::api::*;
+use vireo_protocol::Mode;
+
+use crate::fixture::*;
+
+/// Returns the present arrival time, and lets the clock pass it.
+fn read_arrival(fixture: &mut Fixture) -> Arrival {
+    let Ok(Reply::ArrivalTime { time_us }) = fixture.send_call(CLIENT, Call::GetArrivalTime) else {
+        panic!("GetArrivalTime has failed")
+    };
+    fixture.run_for(10);
+    Arrival { time_us, is_upper_bound: false }
+}
+
+fn add_date(arrival: Arrival, call: Call) -> Call {
+    Call::Dated(Box::new(DatedCall { arrival, call }))
+}
+
+fn send_dated_call(fixture: &mut Fixture, arrival: Arrival, call: Call) -> Result<Reply, ErrorCode> {
+    fixture.send_call(CLIENT, add_date(arrival, call)).map_err(|error| error.code)
+}
+
+fn create_switch_call(is_on: bool) -> Call {
+    Call::SetKillSwitch { member: parse_member(CLIENT), is_on }
+}
+
+fn create_limits_call(max_client_unfilled_requests: u32) -> Call {
+    let limits = DealerLimits { max_client_unfilled_requests, ..DealerLimits::default() };
+    Call::SetDealerLimits { member: parse_member(CLIENT), limits }
+}
+
+fn create_hold_call(counterparty: &str, is_held: bool) -> Call {
+    let holds = Holds { counterparties: [parse_member(counterparty)].into(), ..Holds::default() };
+    Call::UpdateHolds { member: parse_member(CLIENT), holds, is_held }
+}
+
+fn create_cancellation(order: &NewOrder) -> Call {
+    Call::CancelOrder { member: parse_member(CLIENT), order_id: order.order_id.clone() }
+}
+
+fn get_controls(fixture: &mut Fixture) -> Controls {
+    match fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }) {
+        Ok(Reply::Controls(controls)) => controls,
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[test]
+fn refuse_each_change_of_a_control_that_arrived_before_the_one_in_force() {
+    let member = || parse_member(CLIENT);
+    let create_venues_call = |venues| Call::SetVenues { member: member(), venues };
+    let create_credit = |max_open_value| {
+        let limit = CreditLimit {
+            currency: "USD".parse().unwrap(),
+            max_open_value,
+            max_tenor_days: 1,
+            max_overdue_value: None,
+        };
+        [(parse_member(DEALERS[0]), limit)].into()
+    };
+    let create_scopes_call = |scopes| Call::ChangeUser {
+        member: member(),
+        user_id: OWNER_USER_ID.to_owned(),
+        change: UserChange::SetScopes(scopes),
+    };
+    let mut fixture = Fixture::new_funded(1);
+    for (index, (earlier, later)) in [
+        (create_switch_call(false), create_switch_call(true)),
+        (create_limits_call(2), create_limits_call(1)),
+        (create_venues_call(Vec::new()), create_venues_call(vec![0])),
+        (
+            Call::SetCreditLimits { member: member(), limits: create_credit(2) },
+            Call::UpdateCreditLimits { member: member(), limits: create_credit(1) },
+        ),
+        (
+            Call::UpdateCreditLimits { member: member(), limits: create_credit(2) },
+            Call::SetCreditLimits { member: member(), limits: create_credit(1) },
+        ),
+        (Call::SetHolds { member: member(), holds: Holds::default() }, create_hold_call(DEALERS[0], true)),
+        (create_hold_call(DEALERS[1], false), create_hold_call(DEALERS[1], true)),
+        (create_scopes_call(Scopes::ALL), create_scopes_call(Scope::Admin.into())),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let arrivals = [(); 2].map(|()| read_arrival(&mut fixture));
+        let expected = send_dated_call(&mut fixture, arrivals[1], later.clone()).unwrap();
+
+        assert_eq!(send_dated_call(&mut fixture, arrivals[0], earlier), Err(ErrorCode::Conflict), "{index}");
+        assert_eq!(send_dated_call(&mut fixture, arrivals[0], later), Ok(expected), "{index}");
+    }
+    let controls = get_controls(&mut fixture);
+    assert_eq!((controls.is_kill_switch_on, controls.limits.max_client_unfilled_requests), (true, 1));
+}
+
+#[test]
+fn apply_the_changes_of_different_entries_in_any_order() {
+    let mut fixture = Fixture::new_funded(1);
+    let arrivals = [(); 2].map(|()| read_arrival(&mut fixture));
+    send_dated_call(&mut fixture, arrivals[1], create_hold_call(DEALERS[1], true)).unwrap();
+
+    let reply = send_dated_call(&mut fixture, arrivals[0], create_hold_call(DEALERS[0], true));
+
+    let Ok(Reply::Credit(credit)) = reply else { panic!("unexpected reply {reply:?}") };
+    assert_eq!(credit.holds.counterparties, DEALERS.map(parse_member).into());
+}
+
+#[test]
+fn refuse_a_closed_request_unless_it_follows_the_effect_of_the_change_in_force() {
+    let mut fixture = Fixture::new_funded(1);
+    let arrivals = [(); 2].map(|()| read_arrival(&mut fixture));
+    send_dated_call(&mut fixture, arrivals[0], create_limits_call(1)).unwrap();
+
+    let closed = Arrival { is_upper_bound: true, ..arrivals[1] };
+    assert_eq!(send_dated_call(&mut fixture, closed, create_limits_call(2)), Err(ErrorCode::Conflict));
+    send_dated_call(&mut fixture, arrivals[1], create_limits_call(3)).unwrap();
+
+    assert_eq!(get_controls(&mut fixture).limits.max_client_unfilled_requests, 3);
+}
+
+#[test]
+fn turn_the_kill_switch_on_whenever_its_request_arrived() {
+    let mut fixture = Fixture::new_funded(1);
+    let arrival = read_arrival(&mut fixture);
+    fixture.send_call(CLIENT, create_switch_call(false)).unwrap();
+
+    send_dated_call(&mut fixture, arrival, create_switch_call(true)).unwrap();
+
+    assert!(get_controls(&mut fixture).is_kill_switch_on);
+}
+
+#[test]
+fn keep_a_kill_switch_of_an_earlier_process_against_a_request_from_before_it() {
+    for (age_ms, is_on_expected) in [(60_000, true), (8_000, false)] {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.send_call(CLIENT, create_switch_call(true)).unwrap();
+        fixture.run_for(10_000);
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.get_balances(CLIENT);
+        let now = read_arrival(&mut fixture);
+
+        let arrival = Arrival { time_us: now.time_us - age_ms * 1_000, ..now };
+        let result = send_dated_call(&mut fixture, arrival, create_switch_call(false));
+
+        assert_eq!(result.err(), is_on_expected.then_some(ErrorCode::Conflict));
+        assert_eq!(get_controls(&mut fixture).is_kill_switch_on, is_on_expected);
+    }
+}
+
+fn stop_with_kill_switch(fixture: &mut Fixture, _: &NewOrder) {
+    for is_on in [true, false] {
+        fixture.send_call(CLIENT, create_switch_call(is_on)).unwrap();
+    }
+}
+
+fn stop_with_cancellation(fixture: &mut Fixture, order: &NewOrder) {
+    fixture.start_call(CLIENT, create_cancellation(order));
+    fixture.run_for(200);
+}
+
+fn stop_with_lifetime(fixture: &mut Fixture, order: &NewOrder) {
+    fixture.run_for(order.lifetime_ms.unwrap());
+}
+
+type StopOrder = fn(&mut Fixture, &NewOrder);
+
+const STOPS: [(StopOrder, Failure); 3] = [
+    (stop_with_kill_switch, Failure::Cancelled),
+    (stop_with_cancellation, Failure::Cancelled),
+    (stop_with_lifetime, Failure::Expired),
+];
+
+fn create_short_lived_order(order_id: &str) -> NewOrder {
+    NewOrder { lifetime_ms: Some(15_000), ..create_order(order_id, MILLION, Mode::Proven) }
+}
+
+/// A gateway that starts meanwhile cannot catch up.
+fn set_settlement_nodes_stopped(fixture: &mut Fixture, is_stopped: bool) {
+    for node in fixture.network.configuration.settlement_nodes {
+        if is_stopped { fixture.simulation.crash_node(node) } else { fixture.simulation.restart_node(node) }
+    }
+}
+
+/// Also checks that a later order trades.
+#[track_caller]
+fn check_failure(fixture: &mut Fixture, order: &NewOrder, failure: Failure) {
+    let state = fixture.wait_for_state(&order.order_id, OrderStatus::is_final);
+    assert_eq!(state, OrderState::Failed { failure, is_final: true });
+    fixture.submit_order(&create_short_lived_order("later")).unwrap();
+    fixture.wait_for_settlement("later", DEALERS[1]);
+    assert_eq!(fixture.count_trades(), 1);
+}
+
+#[test]
+fn trade_no_order_that_was_stopped_between_its_arrival_and_its_submission() {
+    for (stop_order, failure) in STOPS {
+        let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+        let arrival = read_arrival(&mut fixture);
+        stop_order(&mut fixture, &order);
+
+        let call = Call::SubmitOrder { member: parse_member(CLIENT), order: order.clone() };
+        send_dated_call(&mut fixture, arrival, call).unwrap();
+
+        check_failure(&mut fixture, &order, failure);
+    }
+}
+
+#[test]
+fn trade_no_repeated_order_that_was_stopped_during_the_catch_up() {
+    for (stop_order, failure) in STOPS {
+        let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+        set_settlement_nodes_stopped(&mut fixture, true);
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        let call_id = fixture.start_order(&order);
+        fixture.run_for(200);
+        stop_order(&mut fixture, &order);
+        set_settlement_nodes_stopped(&mut fixture, false);
+
+        fixture.wait_for_reply(call_id).unwrap();
+
+        check_failure(&mut fixture, &order, failure);
+    }
+}
+
+#[test]
+fn forget_an_announced_order_that_is_never_submitted() {
+    let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+    set_settlement_nodes_stopped(&mut fixture, true);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let announcement = Call::AnnounceOrder { member: parse_member(CLIENT), order_id: order.order_id.clone() };
+    fixture.send_call(CLIENT, announcement).unwrap();
+    set_settlement_nodes_stopped(&mut fixture, false);
+
+    assert_eq!(fixture.send_call(CLIENT, create_cancellation(&order)).unwrap_err().code, ErrorCode::NotFound);
+
+    fixture.run_for(10);
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_settlement("A1", DEALERS[1]);
+}
