@@ -338,12 +338,8 @@ impl Payments {
         let nullifier = operation.compute_nullifier(context);
         if let Some(original) = self.operations.get_mut(&nullifier) {
             if original.request != operation.request {
-                // An earlier process may have signed these terms, so only the ledger can say which the id has.
-                return Err(if have_earlier_attempts_expired(context, self.earlier_expiry_ms) {
-                    operation.request.create_conflict_error()
-                } else {
-                    ApiError::new(ErrorCode::Unavailable, "a payment with this id is in progress")
-                });
+                // The original may yet be refused, so only the ledger can say which terms the id has.
+                return Err(ApiError::new(ErrorCode::Unavailable, "a payment with this id is in progress"));
             }
             if original.callers.len() < MAX_CALLERS_PER_OPERATION {
                 original.callers.insert(caller);

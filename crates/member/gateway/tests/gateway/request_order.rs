@@ -239,3 +239,24 @@ fn forget_an_announced_order_that_is_never_submitted() {
     fixture.submit_order(&order).unwrap();
     fixture.wait_for_settlement("A1", DEALERS[1]);
 }
+
+#[test]
+fn give_no_conflict_for_a_payment_that_never_applies() {
+    let create_withdrawal = |amount| {
+        let (payment_id, asset, action) =
+            ("W".to_owned(), "USD".parse().unwrap(), PaymentAction::Withdraw { amount });
+        let payment = NewPayment { payment_id, asset, action, reference: String::new() };
+        Call::SubmitPayment { member: parse_member(CLIENT), payment }
+    };
+    let (mut fixture, issuer) = (Fixture::new_funded(1), vireo_prover::testing::derive_test_key("issuer"));
+    fixture.run_for(15_000);
+    fixture.simulation.crash_node(issuer);
+    let first_call = fixture.start_call(CLIENT, create_withdrawal(100));
+    fixture.run_for(500);
+    let second_call = fixture.start_call(CLIENT, create_withdrawal(200));
+
+    assert_eq!(fixture.wait_for_reply(first_call).unwrap_err().code, ErrorCode::Refused);
+    fixture.simulation.restart_node(issuer);
+
+    assert!(matches!(fixture.wait_for_reply(second_call), Ok(Reply::Receipt(_))));
+}
