@@ -1,6 +1,6 @@
 //! What an order is funded with. It depends on no quote, so a dealer can neither raise it nor show through it.
 
-use vireo_market::{InstrumentId, MAX_AMOUNT, Market, convert_rate_to_price, find_pair_id};
+use vireo_market::{DecimalError, InstrumentId, MAX_AMOUNT, Market, convert_rate_to_price, find_pair_id};
 use vireo_protocol::{AssetId, Party, Side, list_input_assets};
 use vireo_prover::Funding;
 use vireo_wallet::Need;
@@ -24,9 +24,14 @@ pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -
     for (line, &price) in order.lines.iter().zip(prices) {
         let instrument = market.get_instrument(&line.instrument).expect("the order is valid");
         let assets = market.get_line_assets(&line.instrument, line.side).expect("the order is valid");
-        let compute_cash = |price| instrument.compute_cash(line.quantity, price, market.settlement_date).ok();
+        let compute_cash = |price| instrument.compute_cash(line.quantity, price, market.settlement_date);
         let min_price = find_collar_floor(market, &line.instrument).filter(|min_price| *min_price <= price);
-        let cash = (min_price.and_then(compute_cash).unwrap_or(0), compute_cash(price).unwrap_or(MAX_AMOUNT));
+        let min_cash = match min_price.map(compute_cash) {
+            Some(Ok(cash)) => cash,
+            Some(Err(DecimalError::AmountTooLarge)) => MAX_AMOUNT,
+            _ => 0,
+        };
+        let cash = (min_cash, compute_cash(price).unwrap_or(MAX_AMOUNT));
         let (asset, (minimum, amount)) =
             assets.select_leg(Party::Client, (line.quantity, line.quantity), cash);
         match needs.iter_mut().find(|need| need.asset == asset) {

@@ -107,3 +107,15 @@ fn refuse_an_invalid_lifetime_or_list_of_currency_values() {
         assert!(error.code == ErrorCode::InvalidArgument && error.message.contains(expected_text), "{error}");
     }
 }
+
+#[test]
+fn start_no_auction_for_a_buy_whose_least_cost_is_out_of_range() {
+    let mut fixture = Fixture::new_funded(1);
+    let mut order = create_order("a", vireo_market::MAX_AMOUNT, Mode::Proven);
+    order.lines[0].instrument = "EURUSD".parse().unwrap();
+
+    fixture.submit_order(&order).unwrap();
+
+    assert_eq!(fixture.wait_for_failure("a"), Failure::Unfunded);
+    assert!(!fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+}
