@@ -393,7 +393,7 @@ impl Orders {
             .entry(nullifier)
             .and_modify(|order| (order.progress.phase, order.bounds) = (Phase::Queued, bounds));
         self.stop_times.insert((bounds.stop_ms, nullifier));
-        self.admission.push_order(nullifier);
+        self.admission.push_order(self.orders[&nullifier].account, nullifier);
     }
 
     pub fn set_prices_outdated(&mut self, context: &Context, may_be_outdated: bool) {

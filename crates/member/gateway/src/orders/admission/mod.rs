@@ -5,6 +5,7 @@
 
 mod backlog;
 mod base_latency;
+mod queue;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use backlog::{AUCTION_SHARE, BASE_CREDITS, Backlog, Decay};
 use base_latency::BaseLatency;
+use queue::OrderQueue;
 use vireo_protocol::{Nullifier, VenueId};
 
 use crate::{
@@ -50,7 +52,7 @@ const CREDIT_POLL_INTERVAL_MS: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Admission {
-    queue: VecDeque<Nullifier>,
+    queue: OrderQueue,
     /// Whether [`Self::take_orders`] last left an order in `queue`.
     has_waiting_order: bool,
     backlogs: BTreeMap<VenueId, Backlog>,
@@ -95,8 +97,13 @@ impl Admission {
             format!("the member has its share of open orders, at most {MAX_OPEN_ORDERS}")
         } else if self.is_in_outage(now_ms) {
             return Ok(());
-        } else if self.is_metered(now_ms) && self.queue.len() >= self.compute_max_queue_length(now_ms) {
-            format!("{} orders are waiting for the network, which is the current limit", self.queue.len())
+        } else if self.is_metered(now_ms)
+            && !self.queue.has_capacity(account, self.compute_max_queue_length(now_ms))
+        {
+            format!(
+                "{} orders are waiting for the network, and the member has its share of them",
+                self.queue.len()
+            )
         } else if self.is_short_of_notes(now_ms, account) {
             format!(
                 "{MAX_LATE_NOTE_WAITERS} orders of the member have waited {} ms for notes",
@@ -108,13 +115,13 @@ impl Admission {
         Err(ApiError::new(ErrorCode::Overloaded, message))
     }
 
-    pub fn push_order(&mut self, nullifier: Nullifier) {
-        self.queue.push_back(nullifier);
+    pub fn push_order(&mut self, account: AccountIndex, nullifier: Nullifier) {
+        self.queue.push_order(account, nullifier);
     }
 
     /// Queues an order that has already had an attempt, ahead of those that have not.
     pub fn push_retry(&mut self, nullifier: Nullifier) {
-        self.queue.push_front(nullifier);
+        self.queue.push_retry(nullifier);
     }
 
     /// Removes the orders that may start at any of `venues`.
@@ -130,7 +137,7 @@ impl Admission {
         if self.has_waiting_order && (is_blocked || self.may_fill_stage(now_ms)) {
             self.require_credits(now_ms);
         }
-        self.queue.drain(..credit_count.min(self.queue.len())).collect()
+        std::iter::from_fn(|| self.queue.pop_order()).take(credit_count).collect()
     }
 
     /// Returns whether a stage could become full without credits, because a match was queued or an outage has left orders.

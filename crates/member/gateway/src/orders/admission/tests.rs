@@ -111,7 +111,7 @@ impl Model {
         while gateway.due_order_count >= 1.0 {
             gateway.due_order_count -= 1.0;
             if gateway.admission.check_capacity(now_ms, 0, &Shares::default()).is_ok() {
-                gateway.admission.push_order(NULLIFIER);
+                gateway.admission.push_order(0, NULLIFIER);
                 gateway.arrival_times_ms.push_back(now_ms);
             } else {
                 gateway.refusal_count += 1;
@@ -317,4 +317,19 @@ fn refuse_orders_with_a_retry_hint_at_the_bound_on_open_orders() {
     open_orders.add_item(0);
     let error = admission.check_capacity(0, 0, &open_orders).unwrap_err();
     assert!(error.code == ErrorCode::Overloaded && error.retry_after_ms.is_some());
+}
+
+#[test]
+fn accept_and_start_an_order_beside_another_members_backlog_from_an_outage() {
+    let (mut admission, own_order) = (Admission::default(), Nullifier([1; 32]));
+    (0..100_000).for_each(|_| admission.push_order(1, NULLIFIER));
+    admission.advance(1_000, 1, 0);
+    admission.count_outcome(1_000, 0);
+    admission.require_credits(1_000);
+
+    let has_capacity = |account| admission.check_capacity(1_000, account, &Shares::default()).is_ok();
+    assert_eq!([1, 2].map(has_capacity), [false, true]);
+    admission.push_order(2, own_order);
+
+    assert_eq!(admission.take_orders(1_000, 0..1)[..2], [NULLIFIER, own_order]);
 }
