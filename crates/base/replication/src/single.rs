@@ -86,12 +86,14 @@ impl SingleReplica {
                 self.write_bursts(bursts)?;
             }
             let has_ended = queue_state == Err(TryRecvError::Disconnected);
-            if has_ended || sync_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
-                self.streams.sync_logs(|_| true)?;
-                self.streams.delete_obsolete_segments()?;
-            }
             if has_ended {
-                return Ok(());
+                self.streams.sync_logs(|_| true)?;
+                return self.streams.delete_obsolete_segments();
+            }
+            if sync_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+                let is_durable = self.streams.sync_without_awaiting_archives()?;
+                sync_deadline = (!is_durable).then(|| Instant::now() + SYNC_DELAY);
+                self.streams.delete_obsolete_segments()?;
             }
             tokio::select! {
                 biased;
@@ -110,7 +112,7 @@ impl SingleReplica {
             for operation in &burst.operations {
                 if let Operation::PutRows(_) = operation {
                     // The rows are durable at once, and must not precede the earlier entries.
-                    self.streams.sync_logs(|_| true)?;
+                    self.streams.sync_without_awaiting_archives()?;
                 }
                 self.streams.apply_operation(operation)?;
             }

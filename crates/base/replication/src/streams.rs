@@ -98,6 +98,20 @@ impl Streams {
         Ok(())
     }
 
+    /// Syncs every log but the archives, which may be on a slower volume, and starts to sync those in the background.
+    /// Returns whether the archives are durable too.
+    pub fn sync_without_awaiting_archives(&mut self) -> Result<bool, StorageError> {
+        let mut is_durable = true;
+        for Stream { spec, log, has_unflushed_entries, .. } in &mut self.streams {
+            match spec.retention {
+                Retention::Newest { .. } => is_durable &= log.advance_background_sync()?,
+                _ => log.sync()?,
+            }
+            *has_unflushed_entries = false;
+        }
+        Ok(is_durable)
+    }
+
     /// Runs the prunes so far. It must directly follow a point to which a start would return.
     pub fn delete_obsolete_segments(&mut self) -> Result<(), StorageError> {
         for Stream { spec, log, below_retention_key, .. } in &mut self.streams {

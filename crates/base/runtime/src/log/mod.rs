@@ -12,6 +12,8 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,6 +26,10 @@ use self::{
 use crate::files::{create_private_directory, sync_directory};
 
 pub const MAX_ENTRY_BYTES: usize = 256 << 20;
+/// A background sync that has taken this long no longer delays appends to a full segment.
+const STALLED_SYNC_DURATION: Duration = Duration::from_secs(1);
+/// Such a segment grows up to this size. The next append waits for the sync.
+const MAX_STALLED_SEGMENT_BYTES: u64 = 2 << 30;
 /// The write buffer is flushed at this size.
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
 /// Zeros written ahead of small syncs. Overwriting them changes no file metadata, so a sync is faster: see
@@ -191,6 +197,23 @@ impl ActiveSegment {
     }
 }
 
+/// A sync of the active segment up to `length`, on a thread of its own.
+struct BackgroundSync {
+    thread: JoinHandle<Result<(), LogError>>,
+    length: u64,
+    start_time: Instant,
+}
+
+fn sync_segment(segment: &Segment) -> Result<(), LogError> {
+    crate::monitor::process::measure_sync(|| {
+        if let Some(delay) = crate::reserve_sync_delay() {
+            std::thread::sleep(delay);
+        }
+        segment.file.sync_data()
+    })
+    .map_err(LogError::from_io(&segment.path))
+}
+
 pub struct Log {
     directory: PathBuf,
     segment_bytes: u32,
@@ -203,6 +226,7 @@ pub struct Log {
     small_sync_count: usize,
     /// `None` unless [`Self::recycle_segments`] has been called.
     spares: Option<Spares>,
+    background_sync: Option<BackgroundSync>,
 }
 
 impl Log {
@@ -278,6 +302,7 @@ impl Log {
             buffer: Vec::new(),
             small_sync_count: MIN_SMALL_SYNC_COUNT,
             spares: None,
+            background_sync: None,
         })
     }
 
@@ -333,7 +358,7 @@ impl Log {
         if entry.len() > MAX_ENTRY_BYTES {
             return Err(LogError::EntryTooLarge { byte_count: entry.len() });
         }
-        if self.get_active_length() >= self.segment_bytes.into() {
+        if self.get_active_length() >= self.segment_bytes.into() && !self.must_defer_seal() {
             self.seal_active_segment()?;
         }
         let offset = self.get_active_length();
@@ -360,6 +385,7 @@ impl Log {
 
     /// Makes every appended entry durable.
     pub fn sync(&mut self) -> Result<(), LogError> {
+        self.finish_background_sync()?;
         self.flush()?;
         let ActiveSegment { segment, written_length, synced_length, file_length, .. } = &mut self.active;
         if synced_length < written_length {
@@ -373,16 +399,44 @@ impl Log {
                         .map_err(LogError::from_io(&segment.path))?;
                 }
             }
-            crate::monitor::process::measure_sync(|| {
-                if let Some(delay) = crate::reserve_sync_delay() {
-                    std::thread::sleep(delay);
-                }
-                segment.file.sync_data()
-            })
-            .map_err(LogError::from_io(&segment.path))?;
+            sync_segment(segment)?;
             *synced_length = *written_length;
         }
         Ok(())
+    }
+
+    /// Like [`Self::sync`], without waiting for the disk. Call it again until it returns `true`, since a later call
+    /// reports the result.
+    pub fn advance_background_sync(&mut self) -> Result<bool, LogError> {
+        self.flush()?;
+        if self.background_sync.as_ref().is_some_and(|sync| !sync.thread.is_finished()) {
+            return Ok(false);
+        }
+        self.finish_background_sync()?;
+        let (segment, length) = (self.active.segment.clone(), self.active.written_length);
+        if self.active.synced_length < length {
+            let builder = std::thread::Builder::new().name("log-sync".to_owned());
+            let thread =
+                builder.spawn(move || sync_segment(&segment)).map_err(LogError::from_io(&self.directory))?;
+            self.background_sync = Some(BackgroundSync { thread, length, start_time: Instant::now() });
+        }
+        Ok(self.background_sync.is_none())
+    }
+
+    fn finish_background_sync(&mut self) -> Result<(), LogError> {
+        if let Some(BackgroundSync { thread, length, .. }) = self.background_sync.take() {
+            thread.join().expect("a sync does not panic")?;
+            self.active.synced_length = length;
+        }
+        Ok(())
+    }
+
+    fn must_defer_seal(&self) -> bool {
+        let is_stalled = |sync: &BackgroundSync| {
+            !sync.thread.is_finished() && sync.start_time.elapsed() >= STALLED_SYNC_DURATION
+        };
+        self.background_sync.as_ref().is_some_and(is_stalled)
+            && self.get_active_length() < MAX_STALLED_SEGMENT_BYTES
     }
 
     /// Deletes each full segment whose retention keys are all below `below_retention_key`, after a sync.
@@ -435,6 +489,7 @@ impl Log {
     }
 
     fn seal_active_segment(&mut self) -> Result<(), LogError> {
+        self.finish_background_sync()?;
         self.flush()?;
         self.active.segment.truncate_and_sync(self.active.written_length)?;
         self.sealed_segments.insert(self.active.index, self.active.max_retention_key);
