@@ -19,10 +19,15 @@ use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, Reply, Setting},
     context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    dealers::Dealers,
 };
 
 /// Within the data directory.
 pub(crate) const VENUE_LISTS_FILE: &str = "venue-lists.json";
+
+/// A check reads every open quote.
+const CONFIRMATION_INTERVAL_MS: u64 = 100;
+const MAX_UNCONFIRMED_CALLS_PER_ACCOUNT: usize = 64;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,6 +89,9 @@ pub(crate) struct VenueLists {
     /// The path of the venues file. `None` in a simulation.
     store: Option<(PathBuf, Session)>,
     is_saving: bool,
+    /// The calls whose list is saved, and which wait for their dealers' quotes at other venues to end.
+    unconfirmed_calls: Vec<(Caller, AccountIndex)>,
+    next_check_ms: u64,
 }
 
 impl VenueLists {
@@ -102,7 +110,42 @@ impl VenueLists {
         if file != shared {
             session.write_file(VENUE_LISTS_FILE, encode_json(&file), || {})?;
         }
-        Ok(Self { file, store: Some((venues_file, session.clone())), is_saving: false })
+        Ok(Self { file, store: Some((venues_file, session.clone())), ..Self::default() })
+    }
+}
+
+impl VenueLists {
+    pub fn get_next_deadline_ms(&self) -> Option<u64> {
+        (!self.unconfirmed_calls.is_empty()).then_some(self.next_check_ms)
+    }
+}
+
+/// Replies with the account's list once no other venue can get its notes. A signed quote stays firm until then.
+pub(crate) fn confirm_venues(context: &mut Context, caller: Caller, account: AccountIndex) -> CallResult {
+    let calls = &mut context.venue_lists.unconfirmed_calls;
+    if !calls.contains(&(caller, account)) {
+        if calls.iter().filter(|(_, other)| *other == account).count() >= MAX_UNCONFIRMED_CALLS_PER_ACCOUNT {
+            return Err(ApiError::new(ErrorCode::Unavailable, "the member has open quotes at other venues"));
+        }
+        calls.push((caller, account));
+    }
+    Ok(None)
+}
+
+pub(crate) fn send_due_confirmations(context: &mut Context, dealers: &Dealers) {
+    if context.venue_lists.get_next_deadline_ms().is_none_or(|deadline_ms| context.now_ms < deadline_ms) {
+        return;
+    }
+    let bound_dealers = dealers.list_dealers_bound_to_excluded_venues(context);
+    let lists = &mut context.venue_lists;
+    let calls = Vec::from_iter(
+        lists.unconfirmed_calls.extract_if(.., |(_, account)| !bound_dealers.contains(account)),
+    );
+    if !lists.unconfirmed_calls.is_empty() {
+        lists.next_check_ms = context.now_ms + CONFIRMATION_INTERVAL_MS;
+    }
+    for (caller, account) in calls {
+        context.send_reply(caller, Ok(get_venues(context, account)));
     }
 }
 
@@ -137,7 +180,7 @@ pub(crate) fn check_path_count(
     })
 }
 
-/// Saves the new list on a worker. [`finish_saving`] applies it and replies.
+/// Saves the new list on a worker. [`finish_saving`] applies it, and [`confirm_venues`] replies.
 pub(crate) fn set_venues(
     context: &mut Context,
     caller: Caller,
@@ -183,12 +226,14 @@ pub(crate) fn finish_saving(
                 context.venues.get_link(venue).set_client_trust(client, is_trusted);
             }
             context.accounts[account].record_call(caller, Setting::Venues);
-            Ok(get_venues(context, account))
+            confirm_venues(context, caller, account)
         }
         Err(error) => {
             tracing::error!(error = &error as &dyn std::error::Error, "cannot save a venue list");
             Err(ApiError::new(ErrorCode::Refused, "the gateway cannot write its file of venue lists"))
         }
     };
-    context.send_reply(caller, reply);
+    if let Err(error) = reply {
+        context.send_reply(caller, Err(error));
+    }
 }

@@ -1,5 +1,7 @@
 //! Sets and enforces a member's [`Controls`], whichever front end its calls come through.
 
+use std::collections::BTreeSet;
+
 use vireo_market::{MAX_AMOUNT, Market, RequestLine, compute_principal, convert_price_to_rate, find_pair_id};
 
 use super::{Dealers, quote_state::Stage};
@@ -113,6 +115,23 @@ impl Dealers {
         update_controls(context, caller, dealer, Setting::KillSwitch, |controls| {
             controls.is_kill_switch_on = is_on
         })
+    }
+
+    /// Returns the dealers that may yet fund an award of a venue that their lists exclude, since it has their quote.
+    pub fn list_dealers_bound_to_excluded_venues(&self, context: &Context) -> BTreeSet<AccountIndex> {
+        let keys = self.quotes.list_keys(|(_, dealer), open| {
+            let may_send_notes = match open.get_stage() {
+                Stage::Reserving | Stage::Funding => true,
+                Stage::Responding | Stage::Quoted | Stage::Funded | Stage::Matched => {
+                    context.now_ms < open.times.local_award_deadline_ms
+                }
+                _ => false,
+            };
+            let awarders = open.awarders.iter().filter_map(|key| Some(context.venues.find_node(key)?.venue));
+            let mut venues = open.requesters.iter().map(|(_, venue)| *venue).chain(awarders);
+            may_send_notes && venues.any(|venue| !context.is_venue_trusted(*dealer, venue))
+        });
+        keys.into_iter().map(|(_, dealer)| dealer).collect()
     }
 
     /// Declines each unanswered request, since the kill switch has been turned on.

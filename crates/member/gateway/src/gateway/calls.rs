@@ -17,7 +17,7 @@ use crate::{
     netting::{get_funding, get_obligation, list_obligations},
     reads::{get_balances, get_stream_head},
     users::{change_user, list_users},
-    venue_lists::{get_venues, set_venues},
+    venue_lists::{confirm_venues, get_venues, set_venues},
     wallet_snapshots::get_snapshot_chunk,
 };
 
@@ -116,7 +116,7 @@ impl GatewayCore {
         setting: Setting,
     ) -> CallResult {
         match setting {
-            Setting::Venues => Ok(Some(get_venues(&self.context, account))),
+            Setting::Venues => confirm_venues(&mut self.context, caller, account),
             Setting::CreditLimits | Setting::Holds => get_credit(&mut self.context, caller, account),
             Setting::Limits | Setting::KillSwitch => get_controls(&mut self.context, caller, account),
         }

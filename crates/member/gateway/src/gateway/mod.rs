@@ -51,7 +51,7 @@ use crate::{
     payments::Payments,
     reads::Reads,
     storage::{flush_log, recover_state},
-    venue_lists::{VenueLists, finish_saving},
+    venue_lists::{VenueLists, finish_saving, send_due_confirmations},
     venues::Venues,
     watcher::Watcher,
 };
@@ -491,6 +491,7 @@ impl GatewayCore {
             orders.spawn_signing_jobs(context);
         }
         dealers.finish_round(context);
+        send_due_confirmations(context, dealers);
         watcher.advance(context);
         flush_log(context, orders, dealers, watcher);
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
@@ -556,6 +557,7 @@ impl Core for GatewayCore {
             context.events.get_next_deadline_ms(),
             context.log.get_next_deadline_ms(),
             context.venues.get_next_deadline_ms(),
+            context.venue_lists.get_next_deadline_ms(),
             self.orders.get_next_deadline_ms(context.now_ms),
             self.orders.price_requests.get_next_deadline_ms(),
             self.dealers.get_next_deadline_ms(context),

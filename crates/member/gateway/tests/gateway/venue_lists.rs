@@ -180,6 +180,28 @@ fn send_no_quote_to_a_venue_that_the_dealer_has_excluded_since_the_request() {
     }
 }
 
+#[test]
+fn confirm_a_dealers_list_only_once_its_quote_at_an_excluded_venue_needs_no_notes() {
+    let mut fixture = Fixture::new_funded(5);
+    set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+    fixture.prices.remove(DEALERS[0]);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(200);
+    let (gateway, funding_count) = (get_gateway(DEALERS[1]), Rc::new(Cell::new(0)));
+    let recorded_count = funding_count.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_funding = *sender == gateway && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)));
+        recorded_count.set(recorded_count.get() + usize::from(is_funding));
+        true
+    });
+
+    set_venues(&mut fixture, DEALERS[1], &[1]).unwrap();
+    let confirmed_count = funding_count.get();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!((confirmed_count > 0, funding_count.get()), (true, confirmed_count));
+}
+
 /// Counts the orders and price messages that the client's gateway sends to venue 0 from now on.
 fn count_plaintext_items(fixture: &mut Fixture) -> Rc<Cell<usize>> {
     let (gateway, nodes) = (get_gateway(CLIENT), fixture.network.configuration.venues[0].decision_nodes);
