@@ -152,6 +152,7 @@ fn describe_instrument(instrument: &Instrument) -> String {
         maturity_date,
         first_coupon_date,
         penultimate_coupon_date,
+        coupon_day,
         ex_dividend_days,
         min_denomination,
         denomination_increment,
@@ -163,6 +164,7 @@ fn describe_instrument(instrument: &Instrument) -> String {
     let optional_terms = [
         first_coupon_date.map(|date| format!(", first coupon on {date}")),
         penultimate_coupon_date.map(|date| format!(", penultimate coupon on {date}")),
+        coupon_day.map(|day| format!(", other coupons on day {day} of the month")),
         (*ex_dividend_days > 0).then(|| format!(", ex-dividend for {ex_dividend_days} business days")),
         min_denomination.map(|face| format!(", minimum face {}", instrument.format_quantity(face.get()))),
         denomination_increment

@@ -77,7 +77,9 @@ pub fn find_order_instrument<'a>(
 /// Returns a currency or a bond that the market file lists.
 pub fn find_asset(market: &Market, text: &str) -> Result<Asset, String> {
     let asset = match text.parse() {
-        Ok(currency) => Asset::Currency(currency),
+        Ok(currency) => {
+            market.resolve_asset(&Asset::Currency(currency)).map_err(|error| error.to_string())?
+        }
         Err(_) => Asset::Bond(find_instrument(market, text)?.id.clone()),
     };
     market.get_asset_id(&asset).map(|_| asset).ok_or_else(|| "it is not a listed currency or bond".to_owned())

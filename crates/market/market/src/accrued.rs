@@ -30,6 +30,10 @@ pub struct BondInstrument {
     /// The start of the last period.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub penultimate_coupon_date: Option<Date>,
+    /// The day of the month of the regular dates, if February has clamped the date from which they step. It is
+    /// [`Self::infer_coupon_day`], or `None` in a listing of an earlier release, whose dates keep the clamped day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub coupon_day: Option<i8>,
     /// The seller keeps a coupon if the trade settles this many business days before it, or later. 0 for never.
     #[serde(default)]
     pub ex_dividend_days: u8,
@@ -70,6 +74,7 @@ impl BondInstrument {
             maturity_date,
             first_coupon_date: None,
             penultimate_coupon_date: None,
+            coupon_day: None,
             ex_dividend_days: 0,
             min_denomination: None,
             denomination_increment: None,
@@ -81,6 +86,9 @@ impl BondInstrument {
         let Self { issue_date, maturity_date, first_coupon_date, penultimate_coupon_date, .. } = *self;
         if maturity_date <= issue_date {
             return Err(InstrumentError::MaturityNotAfterIssue { issue_date, maturity_date });
+        }
+        if let Some(day) = self.coupon_day.filter(|&day| Some(day) != self.infer_coupon_day()) {
+            return Err(InstrumentError::InvalidCouponDay(day));
         }
         let Some(schedule) = Schedule::new(self) else {
             return self

@@ -32,10 +32,10 @@ pub enum MarketChange {
     /// The member can neither order nor quote. Its claims, transfers and withdrawals are not affected.
     SuspendMember(MemberId),
     ReinstateMember(MemberId),
+    #[serde(deserialize_with = "crate::asset_names::deserialize_listing")]
     ListInstrument {
         instrument: Instrument,
         /// The issuer index of each new asset of `instrument` that the first issuer does not issue.
-        #[serde(default)]
         issuer_indexes: BTreeMap<Asset, u8>,
     },
     RollDate {
@@ -204,6 +204,8 @@ pub enum UpdateError {
         max = crate::MAX_INSTRUMENTS
     )]
     TooManyInstruments(usize),
+    #[error("currency {currency} cannot be listed, because that code names the listed bond {id}")]
+    CurrencyIsBondId { currency: Currency, id: InstrumentId },
     #[error("the account of member {0} is a gateway's node key")]
     GatewayAccount(MemberId),
     #[error("issuer_indexes names asset {0}, which is already listed or is not an asset of the instrument")]

@@ -83,8 +83,8 @@ impl_text_encoding!(Currency);
 
 /// Cash in one currency, or the face amount of one bond.
 ///
-/// Its text form is the currency code or the instrument id. The two cannot collide, because
-/// [`Instrument::check_listing`](crate::Instrument::check_listing) refuses a bond whose id is a currency code.
+/// Its text form is the currency code or the instrument id. A stored bond's id can be a currency code, so pass a parsed
+/// one to [`Market::resolve_asset`](crate::Market::resolve_asset).
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Asset {
     Currency(Currency),

@@ -89,7 +89,8 @@ pub struct Market {
 impl TryFrom<MarketSpec> for Market {
     type Error = MarketError;
 
-    fn try_from(spec: MarketSpec) -> Result<Self, MarketError> {
+    fn try_from(mut spec: MarketSpec) -> Result<Self, MarketError> {
+        spec.resolve_issuer_indexes();
         Self::from_spec(spec, None)
     }
 }

@@ -35,6 +35,7 @@ impl InstrumentKind {
     const FX_TAG: u8 = 1;
     const BOND_WITH_SCHEDULE_TAG: u8 = 2;
     const BOND_WITH_DENOMINATION_TAG: u8 = 3;
+    const BOND_WITH_COUPON_DAY_TAG: u8 = 4;
 }
 
 impl BorshSerialize for InstrumentKind {
@@ -47,6 +48,10 @@ impl BorshSerialize for InstrumentKind {
             (bond.coupon_percent, bond.coupon_frequency, bond.day_count, bond.issue_date, bond.maturity_date);
         let schedule = (bond.first_coupon_date, bond.penultimate_coupon_date, bond.ex_dividend_days);
         let denomination = (bond.min_denomination, bond.denomination_increment);
+        if let Some(coupon_day) = bond.coupon_day {
+            let tag = Self::BOND_WITH_COUPON_DAY_TAG;
+            return borsh::to_writer(writer, &(tag, terms, schedule, denomination, coupon_day));
+        }
         if denomination != (None, None) {
             return borsh::to_writer(
                 writer,
@@ -64,7 +69,7 @@ impl BorshDeserialize for InstrumentKind {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
             Self::FX_TAG => Ok(Self::Fx { base_currency: Currency::deserialize_reader(reader)? }),
-            tag @ (Self::BOND_TAG | Self::BOND_WITH_SCHEDULE_TAG | Self::BOND_WITH_DENOMINATION_TAG) => {
+            tag @ (Self::BOND_TAG | Self::BOND_WITH_SCHEDULE_TAG..=Self::BOND_WITH_COUPON_DAY_TAG) => {
                 let (rate, frequency, day_count, issue_date, maturity_date) =
                     BorshDeserialize::deserialize_reader(reader)?;
                 let mut bond = BondInstrument::new(rate, frequency, day_count, issue_date, maturity_date);
@@ -80,6 +85,10 @@ impl BorshDeserialize for InstrumentKind {
                     bond.min_denomination
                         .or(bond.denomination_increment)
                         .ok_or(io::ErrorKind::InvalidData)?;
+                } else if tag == Self::BOND_WITH_COUPON_DAY_TAG {
+                    (bond.min_denomination, bond.denomination_increment) =
+                        BorshDeserialize::deserialize_reader(reader)?;
+                    bond.coupon_day = Some(i8::deserialize_reader(reader)?);
                 }
                 Ok(Self::Bond(bond))
             }
@@ -107,6 +116,8 @@ pub enum InstrumentError {
     InvalidFirstCouponDate(Date),
     #[error("penultimate_coupon_date {0} must be a regular coupon date between issue_date and maturity_date")]
     InvalidPenultimateCouponDate(Date),
+    #[error("coupon_day {0} does not follow from the bond's coupon dates and maturity_date")]
+    InvalidCouponDay(i8),
     #[error("ex_dividend_days must be at most {MAX_EX_DIVIDEND_DAYS}, got {0}")]
     ExDividendTooLong(u8),
     #[error("coupon_frequency is 0, but the bond states {field}")]

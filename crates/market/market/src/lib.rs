@@ -1,6 +1,7 @@
 //! Instruments, prices, accrued interest, orders, quotes and the auction rule.
 
 mod accrued;
+mod asset_names;
 mod auction;
 mod calendar;
 mod change;

@@ -164,7 +164,15 @@ impl Market {
             next.check_unique_pair(&instrument.id)?;
             named_assets.extend(issuer_indexes.keys());
             for asset in [instrument.get_traded_asset(), instrument.get_cash_asset()] {
-                if self.get_asset_id(&asset).is_none() && !named_assets.contains(&asset) {
+                if self.get_asset_id(&asset).is_some() {
+                    continue;
+                }
+                if let Asset::Currency(currency) = asset
+                    && let Some(id) = self.find_homonymous_bond(currency)
+                {
+                    return Err(UpdateError::CurrencyIsBondId { currency, id: id.clone() });
+                }
+                if !named_assets.contains(&asset) {
                     return Err(UpdateError::UnnamedIssuer(asset));
                 }
             }

@@ -14,7 +14,8 @@ pub(crate) struct Schedule<'a> {
     bond: &'a BondInstrument,
     anchor: Date,
     period_months: i32,
-    uses_month_ends: bool,
+    /// The day of the month of each regular date, which a shorter month clamps.
+    day: i8,
 }
 
 /// The interval between two consecutive regular dates. In an irregular period, no coupon is paid on some of them.
@@ -25,6 +26,18 @@ struct RegularPeriod {
     end: Date,
 }
 
+impl BondInstrument {
+    /// Returns the schedule's day of the month, if the anchor is February's last day and a later date shows a higher one.
+    pub fn infer_coupon_day(&self) -> Option<i8> {
+        let Schedule { anchor, period_months, .. } = Schedule::new(self)?;
+        let mut dates =
+            self.penultimate_coupon_date.into_iter().chain([self.maturity_date]).map(|date| date.0);
+        let unclamped_date =
+            dates.find(|&date| !is_month_end(date) && count_months(anchor, date) % period_months == 0)?;
+        Some(unclamped_date.day()).filter(|&day| is_month_end(anchor) && day > anchor.day())
+    }
+}
+
 impl<'a> Schedule<'a> {
     /// Returns `None` for a zero-coupon bond.
     pub fn new(bond: &'a BondInstrument) -> Option<Self> {
@@ -33,7 +46,8 @@ impl<'a> Schedule<'a> {
         // A bond that pays on 30 June and matures on 30 December pays on day 30, not on month ends.
         let maturity_date = bond.maturity_date.0;
         let has_fixed_day = !is_month_end(maturity_date) && maturity_date.day() >= anchor.day();
-        Some(Self { bond, anchor, period_months, uses_month_ends: is_month_end(anchor) && !has_fixed_day })
+        let anchor_day = if is_month_end(anchor) && !has_fixed_day { 31 } else { anchor.day() };
+        Some(Self { bond, anchor, period_months, day: bond.coupon_day.unwrap_or(anchor_day) })
     }
 
     /// Returns the accrual start and the coupon date with `start <= date < end`. `date` must be in the bond's life.
@@ -87,6 +101,6 @@ impl<'a> Schedule<'a> {
 
     fn compute_regular_date(&self, index: i32) -> Option<Date> {
         let date = self.anchor.checked_add(Span::new().try_months(index * self.period_months).ok()?).ok()?;
-        Some(if self.uses_month_ends { date.last_of_month() } else { date })
+        date.with().day(self.day.min(date.days_in_month())).build().ok()
     }
 }

@@ -69,10 +69,10 @@ impl Market {
         }
     }
 
-    /// Returns `asset` with a bond's CUSIP replaced by its id.
+    /// Returns the asset that the text of `asset` names in this market, such as the bond with that CUSIP.
     pub fn resolve_asset(&self, asset: &Asset) -> Result<Asset, LookupError> {
         match asset {
-            Asset::Currency(_) => Ok(asset.clone()),
+            Asset::Currency(currency) => Ok(self.resolve_currency_code(*currency)),
             Asset::Bond(name) => Ok(Asset::Bond(self.resolve_instrument(name.as_str())?.id.clone())),
         }
     }

@@ -214,3 +214,37 @@ proptest! {
         }
     }
 }
+
+/// Stored amounts depend on each currency's minor unit, and a stored bond's id may be any other code.
+#[test]
+fn keep_the_code_and_the_minor_unit_of_every_currency() {
+    let letters = || 'A'..='Z';
+    let codes = letters().flat_map(|first| {
+        letters()
+            .flat_map(move |second| letters().map(move |third| String::from_iter([first, second, third])))
+    });
+    let currencies = codes.filter_map(|code| code.parse::<Currency>().ok());
+    let text =
+        String::from_iter(currencies.map(|currency| format!("{currency}{}", currency.get_minor_digits())));
+    assert_eq!(
+        (text.len() / 4, &vireo_crypto::hash("currencies", &text).to_string()[..16]),
+        (171, "5fc8aeb29ec46321")
+    );
+}
+
+#[test]
+fn keep_the_dates_of_a_stored_listing_that_has_no_coupon_day() {
+    let mut instrument = create_bond(["USD", "6", "2", "ACT/365F", "2025-08-30", "2030-08-30"]);
+    for (coupon_day, expected_date) in [(None, "2026-08-28"), (Some(30), "2026-08-30")] {
+        let InstrumentKind::Bond(bond) = &mut instrument.kind else { unreachable!() };
+        (bond.first_coupon_date, bond.coupon_day) = (Some("2026-02-28".parse().unwrap()), coupon_day);
+
+        let from_json: Instrument =
+            serde_json::from_slice(&serde_json::to_vec(&instrument).unwrap()).unwrap();
+        let from_borsh: Instrument = borsh::from_slice(&borsh::to_vec(&instrument).unwrap()).unwrap();
+
+        assert_eq!([&from_json, &from_borsh], [&instrument; 2]);
+        assert_eq!(instrument.validate(), Ok(()));
+        assert!(instrument.get_bond_terms().unwrap().find_coupon(expected_date.parse().unwrap()).is_some());
+    }
+}

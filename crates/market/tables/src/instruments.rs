@@ -169,7 +169,7 @@ fn locate_error(row: &Row<'_>, error: InstrumentError) -> InputError {
             BASE_CURRENCY
         }
         MaturityNotAfterIssue { .. } | Matured { .. } => MATURITY_DATE,
-        InvalidFirstCouponDate(_) => FIRST_COUPON_DATE,
+        InvalidFirstCouponDate(_) | InvalidCouponDay(_) => FIRST_COUPON_DATE,
         InvalidPenultimateCouponDate(_) => PENULTIMATE_COUPON_DATE,
         ExDividendTooLong(_) => EX_DIVIDEND_DAYS,
         NeedsCoupons { .. } => COUPON_FREQUENCY,
@@ -203,7 +203,7 @@ fn parse_bond(row: &Row<'_>) -> Result<BondInstrument, InputError> {
             NonZeroU64::new(parse_amount(text, minor_digits)?).ok_or(DecimalError::Zero)
         })
     };
-    Ok(BondInstrument {
+    let bond = BondInstrument {
         coupon_percent: coupon_percent.unwrap_or_default(),
         coupon_frequency,
         day_count,
@@ -212,9 +212,11 @@ fn parse_bond(row: &Row<'_>) -> Result<BondInstrument, InputError> {
         first_coupon_date: row.parse_optional(FIRST_COUPON_DATE, |column| row.parse_date(column))?,
         penultimate_coupon_date: row
             .parse_optional(PENULTIMATE_COUPON_DATE, |column| row.parse_date(column))?,
+        coupon_day: None,
         ex_dividend_days: ex_dividend_days.unwrap_or(0) as u8,
         min_denomination: row.parse_optional(MIN_DENOMINATION, parse_face)?,
         denomination_increment: row.parse_optional(DENOMINATION_INCREMENT, parse_face)?,
         calendar: None,
-    })
+    };
+    Ok(BondInstrument { coupon_day: bond.infer_coupon_day(), ..bond })
 }

@@ -1,6 +1,6 @@
 //! Tables in which a row, a cell or a column could be lost, and files that a market must not accept.
 
-use vireo_market::{DayCount, InstrumentKind};
+use vireo_market::{Date, DayCount, Instrument, InstrumentKind};
 use vireo_tables::{
     Column, ColumnKind, InputError, RowCountOption, SuspectIds, Table, TableOptions,
     instruments::InstrumentFile,
@@ -191,6 +191,45 @@ fn refuse_listings_that_must_be_mistakes() {
             Some(field),
             "{new}"
         );
+    }
+}
+
+/// Returns a 6% bond of 2023 to `maturity_date`, as a file with these optional dates lists it.
+fn load_bond(frequency: u8, maturity_date: Date, [first, penultimate]: [Option<Date>; 2]) -> Instrument {
+    let [first, penultimate] =
+        [first, penultimate].map(|date| date.map(|date| date.to_string()).unwrap_or_default());
+    let file = write_file(&format!(
+        "instrument_id,kind,currency,coupon_percent,coupon_frequency,day_count,issue_date,maturity_date,\
+         first_coupon_date,penultimate_coupon_date\n\
+         NOTE,bond,USD,6,{frequency},ACT/365F,2023-01-01,{maturity_date},{first},{penultimate}\n"
+    ));
+    InstrumentFile::load_listings(file.path(), &Default::default()).unwrap().instruments.remove(0)
+}
+
+/// Returns each of the last four days of a month that exists from 2023 to 2028.
+fn list_late_dates() -> impl Iterator<Item = Date> {
+    let months = (2023..=2028).flat_map(|year| (1..=12).map(move |month| format!("{year}-{month:02}")));
+    months.flat_map(|month| (28..=31).filter_map(move |day| format!("{month}-{day}").parse().ok()))
+}
+
+fn list_coupon_dates(instrument: &Instrument) -> Vec<Date> {
+    let bond = instrument.get_bond_terms().unwrap();
+    list_late_dates().filter(|&date| bond.find_coupon(date).is_some()).collect()
+}
+
+#[test]
+fn change_no_later_coupon_by_stating_a_date_that_the_schedule_has() {
+    let maturity_dates = list_late_dates().filter(|date| date.to_string().starts_with("2028"));
+    for (maturity_date, frequency) in maturity_dates.flat_map(|date| [1, 2, 4].map(|count| (date, count))) {
+        let dates = list_coupon_dates(&load_bond(frequency, maturity_date, [None; 2]));
+        let penultimate = Some(dates[dates.len() - 2]);
+        assert_eq!(list_coupon_dates(&load_bond(frequency, maturity_date, [None, penultimate])), dates);
+        for index in 0..2 * usize::from(frequency) {
+            for optional_dates in [[Some(dates[index]), None], [Some(dates[index]), penultimate]] {
+                let bond = load_bond(frequency, maturity_date, optional_dates);
+                assert_eq!(list_coupon_dates(&bond), dates[index..], "{bond:?}");
+            }
+        }
     }
 }
 

@@ -11,14 +11,16 @@ use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use vireo_crypto::{Digest, PublicKey, SigningKey};
 use vireo_genesis::{CeremonyError, Layout, NodeDescriptors, create_key_file};
 use vireo_market::{
-    Address, Asset, Calendar, Currency, Date, Instrument, InstrumentId, MARKET_VERSION, Market, MarketSpec,
-    ReferenceData, SettlementTerms, TimeZone,
+    Address, Asset, Calendar, Currency, Date, Instrument, InstrumentId, InstrumentKind, MARKET_VERSION,
+    Market, MarketSpec, ReferenceData, SettlementTerms, TimeZone,
 };
 use vireo_protocol::{RULES_VERSION, Rules};
 use vireo_runtime::{FormatVersion, read_json, read_toml, write_secret_json, write_secret_toml};
 
 /// The name of the price publisher's file in `keys/`.
 pub const PRICE_PUBLISHER_KEY_NAME: &str = "price-publisher";
+/// The release that started a network under earlier rules inferred none, and the same files must give the same market.
+const FIRST_RULES_WITH_COUPON_DAYS: u32 = 4;
 
 /// `market.toml`: the fields of a [`MarketSpec`] that no descriptor and no instrument supplies.
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,11 +107,18 @@ impl MarketPlan {
 /// Refuses to replace another market, since every later update applies to the first one.
 pub fn write_market(
     descriptors: &NodeDescriptors,
-    instruments: Vec<Instrument>,
+    mut instruments: Vec<Instrument>,
     settlement_days: BTreeMap<InstrumentId, u8>,
     reference_data: ReferenceData,
 ) -> Result<Market> {
     let plan = MarketPlan::load(&descriptors.layout.get_market_plan_file())?;
+    if descriptors.find_rules_version()? < FIRST_RULES_WITH_COUPON_DAYS {
+        for instrument in &mut instruments {
+            if let InstrumentKind::Bond(bond) = &mut instrument.kind {
+                bond.coupon_day = None;
+            }
+        }
+    }
     let members = descriptors.plan.gateways.par_iter().map(|gateway| descriptors.list_members(gateway));
     let mut members = members.collect::<Result<Vec<_>, _>>()?.concat();
     members.sort_by(|left, right| left.id.cmp(&right.id));

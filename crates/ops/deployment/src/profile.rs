@@ -156,6 +156,7 @@ impl Profile {
         };
         Plan {
             version: FormatVersion,
+            rules_version: Some(vireo_protocol::GENESIS_VERSION),
             operators: (0..OPERATOR_COUNT).map(|index| format!("operator-{index}")).collect(),
             operator_threshold: OPERATOR_THRESHOLD,
             settlement_nodes: list_names(&|id| id.get_role() == Role::Settlement),

@@ -1,4 +1,4 @@
-//! Builds the genesis and address files. They depend only on the plan, the descriptors and the network's first version.
+//! Builds the genesis and address files. They depend only on the plan and the descriptors.
 
 use std::{collections::HashMap, fs, path::Path};
 
@@ -73,7 +73,23 @@ impl NodeDescriptors {
         Ok(members.iter().map(|member| member.to_member()).collect())
     }
 
-    fn build_genesis(&self, version: u32) -> Result<Configuration> {
+    /// Returns the plan's `rules_version`, or else that of the stored genesis file. The network id covers it.
+    pub fn find_rules_version(&self) -> Result<u32> {
+        let genesis_file = self.layout.get_genesis_file();
+        match self.plan.rules_version {
+            Some(version) => Ok(version),
+            None if genesis_file.exists() => Ok(read_json::<Configuration>(genesis_file)?.version),
+            None => {
+                let reason = format!(
+                    "it lacks rules_version, which the network id covers; add `rules_version = {GENESIS_VERSION}` as \
+                     its first line for a new network, or the `version` of genesis.json for an existing one"
+                );
+                Err(CeremonyError::from_content(&self.layout.get_plan_file(), reason))
+            }
+        }
+    }
+
+    fn build_genesis(&self) -> Result<Configuration> {
         let plan = &self.plan;
         let list_keys = |names: &[String]| names.iter().map(|name| self.get_key(name)).collect::<Vec<_>>();
         let venue_bonds = plan.venues.iter().map(|venue| (&venue.bond_account, venue.opening_bond));
@@ -82,7 +98,7 @@ impl NodeDescriptors {
         let venues: Vec<_> =
             plan.venues.par_iter().map(|venue| assemble_venue(&self.layout, venue)).collect();
         let spec = GenesisSpec {
-            version,
+            version: self.find_rules_version()?,
             parameters: plan.parameters.clone(),
             operators: Operators { keys: list_keys(&plan.operators), threshold: plan.operator_threshold },
             settlement_nodes: std::array::from_fn(|index| self.get_key(&plan.settlement_nodes[index])),
@@ -110,8 +126,7 @@ impl NodeDescriptors {
     pub fn write_genesis(&self) -> Result<Configuration> {
         let path = self.layout.get_genesis_file();
         let stored = path.exists().then(|| read_json::<Configuration>(&path)).transpose()?;
-        // The network id covers the version, which the plan does not state.
-        let genesis = self.build_genesis(stored.as_ref().map_or(GENESIS_VERSION, |stored| stored.version))?;
+        let genesis = self.build_genesis()?;
         if let Some(stored) = stored {
             let stored_id = *stored.get_network_id();
             let built_id = *genesis.get_network_id();

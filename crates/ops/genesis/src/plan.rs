@@ -24,6 +24,9 @@ use crate::{
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     pub version: FormatVersion<1>,
+    /// The rules under which the network starts. The plan of an earlier release lacks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules_version: Option<u32>,
     pub operators: Vec<String>,
     /// How many of `operators` sign a change of the running network.
     pub operator_threshold: u8,
