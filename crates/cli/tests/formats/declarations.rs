@@ -177,7 +177,11 @@ pub fn describe_binary_formats() -> String {
     describe_items(&items, &["ALPN_PROTOCOL"])
 }
 
+pub fn describe_all_formats() -> String {
+    describe_items(&list_items(), &IDENTIFIER_SUFFIXES)
+}
+
 #[test]
 fn keep_the_declaration_of_every_serialized_type() {
-    expect_file!["declarations.txt"].assert_eq(&describe_items(&list_items(), &IDENTIFIER_SUFFIXES));
+    expect_file!["declarations.txt"].assert_eq(&describe_all_formats());
 }

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use expect_test::expect_file;
 
-use crate::declarations::describe_binary_formats;
+use crate::declarations::{describe_all_formats, describe_binary_formats};
 
 /// Every node had to stop for the upgrade from these.
 const INCOMPATIBLE_RELEASES: [&str; 4] =
@@ -48,6 +48,66 @@ fn keep_the_declaration_of_every_released_message_and_record() {
             "release {release} could not read these; append a variant instead: {broken:#?}"
         );
     }
+}
+
+/// The snapshot has the declarations of that commit on which its stored data depends.
+#[test]
+fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
+    const RENAMINGS: [(&str, &str); 6] = [
+        ("FailureReplicated", "FailureCopied"),
+        ("Replicated(", "Copied("),
+        ("ReplicaProgress", "CopyProgress"),
+        ("unreplicated_settings", "uncopied_settings"),
+        (
+            "wallet: Arc<Wallet>, pending_trades: Arc<PendingTrades>, controls: Controls }",
+            "_wallet: Wallet, pending_trades: Arc<PendingTrades>, controls: Controls }",
+        ),
+        // Its first variants are those of `Mode`.
+        ("mode: Mode, path_count", "mode: OrderMode, path_count"),
+    ];
+    const CHANGED_DECLARATIONS: [&str; 19] = [
+        // `storage/version6.rs` of the gateway converts these.
+        "gateway: struct Checkpoint",
+        "gateway: struct PaymentIndex",
+        "gateway: type Entry",
+        "gateway: type FinishedEntries",
+        "gateway: type OldTrades",
+        " for FailureLog ",
+        " for SharedQueue<T> ",
+        // Its appended field reads as zero.
+        "gateway: struct ControlsCopy ",
+        // An unused flag or tag marks what these have gained.
+        " for OrderAuthorization ",
+        " for Submission ",
+        " for InstrumentKind ",
+        "market: struct BondInstrument ",
+        "protocol: struct CertifiedHeader ",
+        "wallet: struct Wallet ",
+        // Two `u16` fields have replaced a `u32` whose upper half was 0.
+        "market: struct RequestTerms ",
+        // These have gained a field that they do not encode.
+        "protocol: struct BondOperation ",
+        "protocol: struct InstructionBatch ",
+        "protocol: struct Payment ",
+        "reports: struct Trade ",
+    ];
+    let rename = |text: String, (old, new): (&str, &str)| text.replace(old, new);
+    let remove_serde_attributes = |text: &str| {
+        let mut parts = text.split("#[serde(");
+        String::from_iter(
+            parts
+                .next()
+                .into_iter()
+                .chain(parts.map(|part| part.split_once(")]").unwrap().1.trim_start_matches(' '))),
+        )
+    };
+    let released =
+        RENAMINGS.into_iter().fold(remove_serde_attributes(include_str!("stored-b0d8e7dc.txt")), rename);
+
+    let mut broken = list_broken_declarations(&released, &remove_serde_attributes(&describe_all_formats()));
+
+    broken.retain(|line| !CHANGED_DECLARATIONS.iter().any(|declaration| line.contains(declaration)));
+    assert!(broken.is_empty(), "append a variant, or migrate these and list them above: {broken:#?}");
 }
 
 #[test]

@@ -188,7 +188,7 @@ pub fn write_fixture(directory: &Path, fixture_file: &str) {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
-/// If `VIREO_5B38156`, `VIREO_47127F6` or `VIREO_FABC5773` names that commit's executable, it replaces that commit's fixture instead.
+/// If a variable such as `VIREO_FABC5773` names that commit's executable, it replaces that commit's fixture instead.
 #[test]
 #[ignore = "replaces the fixture"]
 fn regenerate_the_stored_network() {
@@ -200,6 +200,9 @@ fn regenerate_the_stored_network() {
     }
     if let Some(executable) = std::env::var_os("VIREO_FABC5773") {
         return crate::stored_network_fabc5773::regenerate_fixture(executable.into());
+    }
+    if let Some(executable) = std::env::var_os("VIREO_B0D8E7DC") {
+        return crate::stored_network_b0d8e7dc::regenerate_fixture(executable.into());
     }
     let (directory, scratch_directory) = (TestDirectory::for_member(CLIENT), tempfile::tempdir().unwrap());
     let mut spec = create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap());
@@ -244,7 +247,7 @@ pub fn apply_change(test: &TestNetwork, proposal: &str) {
     submit_change(test);
 }
 
-fn sign_change(test: &TestNetwork, proposal: &str) {
+pub fn sign_change(test: &TestNetwork, proposal: &str) {
     test.run_vireo(&format!("change propose --output next.json {proposal}"));
     for index in 0..3 {
         test.run_vireo(&format!("change sign next.json --key net/keys/operator-{index}.key {GENESIS} --yes"));
@@ -395,6 +398,13 @@ fn build_the_genesis_file_of_the_stored_network_again() {
 
     directory.run_vireo("ceremony build-genesis --directory net");
 
+    assert_eq!(read_genesis(), stored_genesis);
+
+    // Another firm has only the published files.
+    fs::remove_file(directory.get_path("net/genesis.json")).unwrap();
+    directory.check_error("ceremony build-genesis --directory net", 1, "it lacks rules_version");
+    fs::write(&plan_file, format!("rules_version = 1\nis_test_network = true\n{plan}")).unwrap();
+    directory.run_vireo("ceremony build-genesis --directory net");
     assert_eq!(read_genesis(), stored_genesis);
 }
 

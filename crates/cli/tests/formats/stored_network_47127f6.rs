@@ -99,7 +99,8 @@ fn pay_corrected_coupon(test: &TestNetwork) {
     pay_half_of_coupon(test, "2027-01-18", "30.00");
 }
 
-fn create_history(test: &TestNetwork, pay_coupon: fn(&TestNetwork)) {
+/// Ends with the pending claims of the orders `challenged` and `pending`.
+pub fn create_history(test: &TestNetwork, pay_coupon: impl FnOnce(&TestNetwork)) {
     log_on_to_fix(test, 1);
     deposit_cash(test);
     for dealer in DEALERS {
@@ -130,6 +131,9 @@ fn create_history(test: &TestNetwork, pay_coupon: fn(&TestNetwork)) {
         submit_order(test, order_id, "--mode optimistic --no-wait");
         wait_until(|| read_order(test, order_id)["status"] == "pending");
     }
+}
+
+pub fn leave_unanswered_challenge(test: &TestNetwork) {
     let nullifier = read_order(test, "challenged")["nullifier"].take();
     // Nobody remains that could defend the claim.
     test.network.kill_node("gateway-client-0").unwrap();
@@ -166,6 +170,7 @@ pub fn write_release_fixture(executable: PathBuf, fixture_file: &str, pay_coupon
     let settlement_nodes = start_backdated_nodes(&directory, &layout, scratch_directory.path());
     let test = directory.start_network();
     create_history(&test, pay_coupon);
+    leave_unanswered_challenge(&test);
     drop(settlement_nodes);
     test.network.stop().unwrap();
     write_fixture(test.get_root(), fixture_file);
@@ -256,7 +261,7 @@ pub fn restore_client_gateway(directory: &TestDirectory) {
     );
 }
 
-/// Adopts the latest rules while a claim of rules 2 is pending, and trades under them.
+/// Adopts the latest rules while a claim of the stored rules is pending, and trades under them.
 pub fn check_adoption(test: &TestNetwork) {
     submit_order(test, "straddling", "--mode optimistic --no-wait");
     wait_until(|| read_order(test, "straddling")["status"] == "pending");

@@ -19,7 +19,7 @@ const FIXTURE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/n
 const EXPECTED_CASH: &str = "4915.40";
 
 /// Starts every node but the settlement nodes, since this build's harness cannot reach those of that release.
-fn start_other_nodes(directory: &TestDirectory, layout: &Layout) -> BTreeMap<String, KillOnDrop> {
+pub fn start_other_nodes(directory: &TestDirectory, layout: &Layout) -> BTreeMap<String, KillOnDrop> {
     let entries = fs::read_dir(directory.get_path("net/nodes")).unwrap();
     let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
     let spawn_node = |name: String| {

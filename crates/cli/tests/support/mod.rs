@@ -109,6 +109,12 @@ impl TestDirectory {
         self.start_network_with(|_| Ok(()))
     }
 
+    /// Finds the running nodes, without a call that those of another release would refuse.
+    pub fn attach_network(self) -> TestNetwork {
+        let network = Network::attach(&self.get_path(NETWORK_DIRECTORY)).unwrap();
+        TestNetwork { runtime: Runtime::new().unwrap(), network, directory: self }
+    }
+
     /// Runs `prepare` once the network has its ports.
     pub fn start_network_with(self, prepare: impl FnOnce(&mut Network) -> anyhow::Result<()>) -> TestNetwork {
         let (directory, runtime) = (self.get_path(NETWORK_DIRECTORY), Runtime::new().unwrap());
