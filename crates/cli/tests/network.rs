@@ -17,7 +17,10 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use vireo_harness::network::{Endpoints, Network, create_network};
 use vireo_runtime::{Role, Status};
 
-use self::support::{EXECUTABLE, RunDirectory, TIMEOUT, create_minimal_spec, wait_until};
+use self::support::{
+    EXECUTABLE, RunDirectory, StopOnDrop, TIMEOUT, TestDirectory, create_minimal_spec, reserve_ports,
+    wait_until,
+};
 
 /// Names the network that a child of the test executable owns.
 const OWNER_DIRECTORY_VARIABLE: &str = "VIREO_TEST_OWNER_DIRECTORY";
@@ -194,14 +197,66 @@ async fn write_private_key_files_and_spread_members_over_gateways() {
 }
 
 #[tokio::test]
-async fn leave_no_process_after_a_failed_start() {
+async fn keep_the_other_nodes_running_after_a_failed_start() {
     let directory = NetworkDirectory::new();
     directory.create_network().await;
     let key_file = directory.get_path().join("nodes/decision-1-4/node.key");
     fs::set_permissions(key_file, Permissions::from_mode(0o644)).unwrap();
     let message = directory.run_unsuccessfully("up", &[], 1);
     assert!(message.contains("decision-1-4 has exited") && message.contains("has mode 0644"), "{message}");
+    assert_eq!(directory.count_processes(), 54);
+    assert_eq!(directory.run_successfully("down"), "Stopped 54 processes\n");
     assert_eq!(directory.count_processes(), 0);
+}
+
+#[test]
+fn start_a_directory_whose_new_gateway_awaits_its_admission() {
+    let directory = &TestDirectory::new();
+    let _guard = StopOnDrop(directory);
+    let (_reservation, ports) = reserve_ports(1);
+    let apply_change = |file: &str, proposal: &str| {
+        directory.run_vireo(&format!("change propose --output {file} {proposal}"));
+        for index in 0..3 {
+            let key = format!("--key net/keys/operator-{index}.key");
+            directory.run_vireo(&format!("change sign {file} {key} --genesis net/genesis.json --yes"));
+        }
+        directory.run_vireo(&format!("change submit {file}"));
+    };
+    let wait_for_saved_update = |text: &str| {
+        let path = directory.get_path("net/nodes/decision-0-0/data/market-updates.json");
+        wait_until(|| {
+            fs::read_to_string(&path)
+                .unwrap_or_default()
+                .split("staged_updates")
+                .next()
+                .unwrap()
+                .contains(text)
+        });
+    };
+    let read_state = || {
+        let status = directory.run_vireo("network status --directory net");
+        status
+            .lines()
+            .find_map(|line| line.strip_prefix("late ")?.split_whitespace().next())
+            .map(str::to_owned)
+    };
+    directory.run_vireo("network up --directory net --sandbox --profile 1x1x1 --replica-count 1");
+    apply_change("roll.json", "roll-date 2027-01-18");
+    wait_for_saved_update("roll_date");
+    directory.run_vireo(&format!(
+        "ceremony create-node --name late --role gateway --replica-count 1 --address 127.0.0.1:{}",
+        ports.start
+    ));
+    directory.run_vireo("ceremony add-member --gateway late --id NEW-CLIENT --role client");
+    directory.run_vireo("network down --directory net");
+
+    directory.run_vireo("network up --directory net");
+
+    assert_eq!(read_state().as_deref(), Some("candidate"));
+    apply_change("admission.json", "admit-member NEW-CLIENT --gateway late");
+    wait_for_saved_update("NEW-CLIENT");
+    directory.run_vireo("network up --directory net");
+    assert_eq!(read_state().as_deref(), Some("ready"));
 }
 
 #[tokio::test]

@@ -2,10 +2,15 @@
 
 use std::{fs, sync::Arc};
 
+use vireo_crypto::PublicKey;
+use vireo_genesis::Plan;
 use vireo_protocol::Configuration;
 use vireo_runtime::{CHANGES_FILE, FileError, Role, read_changes, read_configuration};
 
 use crate::{Layout, NodeEndpoint};
+
+/// In the data directory of each node that follows the market.
+const MARKET_UPDATES_FILE: &str = "market-updates.json";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
@@ -18,7 +23,7 @@ pub enum Membership {
 }
 
 impl Membership {
-    /// Gateways and challengers hold no slot, and are always current.
+    /// Gateways and challengers hold no slot, and count as current. See [`list_candidate_gateways`].
     pub(crate) fn find(configuration: &Configuration, node: &NodeEndpoint) -> Self {
         if node.role == Role::Issuer {
             let accounts = configuration.get_accounts();
@@ -45,6 +50,30 @@ impl Membership {
             Self::Retired
         }
     }
+}
+
+/// Returns the gateways that have joined since genesis, and that none of the markets of the directory's nodes names.
+///
+/// Such a gateway gets no market update, and so cannot become ready. Without a saved update, it returns none.
+pub(crate) fn list_candidate_gateways(layout: &Layout, nodes: &[NodeEndpoint]) -> Vec<PublicKey> {
+    let Ok(plan) = Plan::load(&layout.get_plan_file()) else { return Vec::new() };
+    let gateways =
+        nodes.iter().filter(|node| node.role == Role::Gateway && !plan.gateways.contains(&node.name));
+    let mut keys = Vec::from_iter(gateways.map(|node| node.key));
+    let names = list_file_stems(layout, Layout::NODES_DIRECTORY);
+    let paths = names.iter().map(|name| layout.get_data_directory(name).join(MARKET_UPDATES_FILE));
+    let mut has_updates = false;
+    for path in paths {
+        if keys.is_empty() {
+            break;
+        }
+        // This crate has no market types, and an admission is the only text that holds a gateway's key.
+        if let Ok(text) = fs::read_to_string(path) {
+            has_updates |= text.contains("ledger_time_ms");
+            keys.retain(|key| !text.contains(&key.to_string()));
+        }
+    }
+    if has_updates { keys } else { Vec::new() }
 }
 
 /// Returns the sorted names of the directories, and the stems of the files, in the subdirectory `name`, which may be absent.

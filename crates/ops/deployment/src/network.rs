@@ -8,18 +8,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 use vireo_genesis::split_process_name;
 use vireo_protocol::Configuration;
-use vireo_runtime::{Addresses, Role, Status, lock_directory, raise_open_file_limit, read_json};
+use vireo_runtime::{
+    Addresses, DirectoryLock, Role, Status, lock_directory, raise_open_file_limit, read_json,
+};
 
 use crate::{
     Endpoints, Layout, Membership, NodeEndpoint, ProcessEndpoint, ReplicaHealth, ReplicaStatuses,
     marker::remove_incomplete_marker,
-    membership::load_latest_configuration,
+    membership::{list_candidate_gateways, load_latest_configuration},
     ports::PortBlock,
     probe::StatusProbe,
     process::{FAULTY_NODE_SUBCOMMAND, NODE_SUBCOMMAND, Process, create_command, create_exit_error},
@@ -112,13 +114,18 @@ impl Network {
         executable: &Path,
         prepare: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<(Self, T)> {
-        Self::launch(directory, executable, true, prepare).await
+        let (network, prepared, _lock) = Self::launch(directory, executable, true, prepare)?;
+        network.wait_until_ready().await?;
+        Ok((network, prepared))
     }
 
-    /// Like [`Network::start`], but once all nodes are ready they keep running until they are stopped.
+    /// Like [`Network::start`], but the nodes keep running until they are stopped, even if one exits or is not ready.
+    /// Only dropping the future kills them.
     pub async fn start_detached(directory: &Path, executable: &Path) -> Result<Self> {
-        let (network, ()) = Self::launch(directory, executable, false, |_| Ok(())).await?;
+        let (network, (), _lock) = Self::launch(directory, executable, false, |_| Ok(()))?;
+        let result = network.wait_until_ready().await;
         network.states.values().for_each(|state| state.lock().process.iter_mut().for_each(Process::detach));
+        result.context("not every node is ready, and those that run keep running until `network down`")?;
         Ok(network)
     }
 
@@ -147,14 +154,15 @@ impl Network {
         })
     }
 
-    async fn launch<T>(
+    /// Starts the processes, and also returns the lock of `directory`.
+    fn launch<T>(
         directory: &Path,
         executable: &Path,
         is_owner: bool,
         prepare: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<(Self, T)> {
+    ) -> Result<(Self, T, DirectoryLock)> {
         ensure!(Layout::has_network(directory), "{} holds no network", directory.display());
-        let _lock = lock_directory(directory)?;
+        let lock = lock_directory(directory)?;
         let mut network = Self { executable: executable.to_owned(), is_owner, ..Self::attach(directory)? };
         remove_incomplete_marker(&network.layout)?;
         if network.endpoints.has_movable_ports
@@ -172,8 +180,7 @@ impl Network {
                 None => state.process = Some(network.spawn_node(&name)?),
             }
         }
-        network.wait_until_ready().await?;
-        Ok((network, prepared))
+        Ok((network, prepared, lock))
     }
 
     /// Returns whether node `name` runs from another directory, so that only its answers show its state.
@@ -316,7 +323,12 @@ impl Network {
     /// Returns each node's membership as far as the saved changes show, in the order of [`Endpoints::nodes`].
     pub fn list_memberships(&self) -> Result<Vec<Membership>> {
         let configuration = load_latest_configuration(&self.layout)?;
-        Ok(self.endpoints.nodes.iter().map(|node| Membership::find(&configuration, node)).collect())
+        let candidate_gateways = list_candidate_gateways(&self.layout, &self.endpoints.nodes);
+        let find_membership = |node: &NodeEndpoint| match candidate_gateways.contains(&node.key) {
+            true => Membership::Candidate,
+            false => Membership::find(&configuration, node),
+        };
+        Ok(self.endpoints.nodes.iter().map(find_membership).collect())
     }
 
     fn list_current_processes(&self) -> Result<Vec<ProcessEndpoint<'_>>> {

@@ -134,7 +134,9 @@ pub async fn fund_sandbox(network: &Network) -> Result<()> {
             result => anyhow::Ok(result.map(drop)?),
         }
     };
-    try_join_all(endpoints.members.iter().map(fund_member)).await.map(drop)
+    // A member that was added later may still await its admission.
+    let members = endpoints.members.iter().filter(|member| market.get_member(&member.id).is_some());
+    try_join_all(members.map(fund_member)).await.map(drop)
 }
 
 fn list_opening_notes(market: &Market, role: MemberRole) -> Vec<(Asset, u64)> {
