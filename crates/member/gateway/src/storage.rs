@@ -197,6 +197,9 @@ pub(crate) fn recover_state(
         let decoded =
             checkpoint_version.map(|version| decode_checkpoint(version, &checkpoint)).transpose()?;
         let rows = decoded.map_or_else(RecentRows::default, |decoded| {
+            if checkpoint_version == Some(version3::VERSION) {
+                watcher.restore_backed_claims(version3::list_backed_claims(&decoded));
+            }
             restore_checkpoint(decoded, context, orders, dealers, watcher)
         });
         anyhow::Ok((rows, change_lists.join().expect("decoding does not panic")?))

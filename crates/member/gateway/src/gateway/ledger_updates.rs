@@ -182,7 +182,10 @@ impl GatewayCore {
                 watcher.own_claims.insert_claim(context, NoticeLookup::from_effects(effects), &status);
             }
             let order = match status.party {
-                Party::Client => orders.handle_trade(context, &status, receipt),
+                // A migrated checkpoint has the pending trades of events that are applied again.
+                Party::Client => (orders.handle_trade(context, &status, receipt)).or_else(|| {
+                    context.accounts[account].pending_trades.get(&status.nullifier)?.order.clone()
+                }),
                 Party::Dealer => None,
             };
             record_trade(

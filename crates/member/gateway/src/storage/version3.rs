@@ -2,7 +2,10 @@
 //!
 //! A log may hold entries of both versions, until the first checkpoint of the current one replaces them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use borsh::BorshDeserialize;
 use vireo_crypto::PublicKey;
@@ -67,13 +70,16 @@ impl From<LogRecord> for log::LogRecord {
 #[derive(BorshDeserialize)]
 struct StoredAccount {
     key: PublicKey,
-    wallet: Arc<Wallet>,
+    _wallet: Wallet,
     pending_trades: Arc<PendingTrades>,
     controls: Controls,
 }
 
+/// The checkpoint lacks state that follows from the account's events, such as the amounts of its payments. So the wallet
+/// starts empty, and the gateway applies every event again.
 impl From<StoredAccount> for log::StoredAccount {
-    fn from(StoredAccount { key, wallet, pending_trades, controls }: StoredAccount) -> Self {
+    fn from(StoredAccount { key, pending_trades, controls, .. }: StoredAccount) -> Self {
+        let wallet = Wallet::new(key).into();
         Self { key, wallet, pending_trades, controls: controls.into(), entitlements: Default::default() }
     }
 }
@@ -111,6 +117,13 @@ impl From<Checkpoint> for log::Checkpoint {
         };
         Self { funds: log::CheckpointFunds { accounts }, state }
     }
+}
+
+/// Returns the pending claims that a converted `checkpoint` no longer watches, whose events are applied again.
+pub(super) fn list_backed_claims(checkpoint: &log::Checkpoint) -> Vec<Nullifier> {
+    let watched_claims = BTreeSet::from_iter(checkpoint.state.claims.iter().map(|(nullifier, _)| nullifier));
+    let pending_claims = checkpoint.funds.accounts.iter().flat_map(|account| account.pending_trades.keys());
+    pending_claims.filter(|nullifier| !watched_claims.contains(nullifier)).copied().collect()
 }
 
 #[derive(BorshDeserialize)]

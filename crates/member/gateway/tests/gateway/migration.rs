@@ -1,11 +1,14 @@
 //! A gateway starts on a log of an earlier version. The entries are tuples, so that no change to a type can change them.
 
+use std::cell::RefCell;
+
 use borsh::BorshSerialize;
 use vireo_crypto::hash;
 use vireo_gateway::api::*;
-use vireo_protocol::{Mode, compute_order_nullifier, wire::encode};
+use vireo_protocol::{Mode, Stream, compute_order_nullifier, wire::encode};
 use vireo_prover::testing::derive_test_keys;
 use vireo_runtime::simulation::DiskCopy;
+use vireo_wallet::{Wallet, open_events};
 
 use crate::fixture::*;
 
@@ -75,6 +78,48 @@ fn recover_the_open_and_failed_orders_of_a_version_3_log() {
         assert_eq!(orders.iter().map(|order| &order.order_id).collect::<Vec<_>>(), ["old", "recent", "open"]);
         assert_eq!(fixture.count_trades(), 1);
     }
+}
+
+/// Returns the client's wallet after every event of the ledger.
+fn create_wallet(fixture: &mut Fixture) -> Wallet {
+    let (keys, events) = (derive_test_keys(CLIENT), RefCell::new(Vec::new()));
+    fixture.count_events(|event| {
+        events.borrow_mut().push(event.clone());
+        true
+    });
+    let (mut wallet, mut events) = (Wallet::new(keys.get_account()), events.into_inner());
+    events.retain(|event| event.list_streams().contains(&Stream::Account(keys.get_account())));
+    for opened in open_events(events.iter().map(|event| (&keys, event)), &mut fixture.network.rng) {
+        wallet.apply_event(&opened);
+    }
+    wallet
+}
+
+#[test]
+fn recover_the_amount_of_a_payment_and_the_id_of_a_claim_that_a_version_3_checkpoint_covers() {
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    crate::payments::submit_released_transfer(&mut fixture);
+    let order = create_order("pending", MILLION, Mode::Optimistic);
+    fixture.submit_order(&order).unwrap();
+    let state = fixture.wait_for_state("pending", |status| matches!(status.state, OrderState::Traded(_)));
+    let OrderState::Traded(trade) = state else { unreachable!() };
+    let (balances, wallet) = (fixture.get_balance(CLIENT, "USD"), create_wallet(&mut fixture));
+    let (network_id, client) =
+        (*fixture.network.configuration.get_network_id(), derive_test_keys(CLIENT).get_account());
+    let pending_trades = vec![(trade.nullifier, trade.clone(), Some(("pending", 1u64)), 0u64)];
+    let controls = (false, None::<u64>, 100u8, false, EMPTY_LIST);
+    let checkpoint = (vec![(client, wallet, pending_trades, controls)], [EMPTY_LIST; 4]);
+    let disk = DiskCopy::from_entries([encode(&(3u32, network_id, 1u64, 2u8, checkpoint))]);
+    fixture.simulation.restore_disk(gateway, disk);
+
+    fixture.simulation.restart_node(gateway);
+
+    assert_eq!(fixture.get_balance(CLIENT, "USD"), balances);
+    assert!(!fixture.wait_for_settlement("pending", DEALERS[1]).was_challenged);
+    let call = Call::ListTradeUpdates { member: parse_member(CLIENT), first_sequence: 0 };
+    let Ok(Reply::TradeUpdates(page)) = fixture.send_call(CLIENT, call) else { panic!("expected updates") };
+    let transfer = page.payments.iter().find(|payment| payment.sender == client).unwrap();
+    assert_eq!(transfer.items[0].amount, Some(300));
 }
 
 /// `suffix` is what a checkpoint of `version` appends to one of version 4.

@@ -180,9 +180,8 @@ fn compare_a_repeated_id_with_a_transfer_that_was_in_flight_at_a_crash() {
     assert_eq!(fixture.get_balance(DEALERS[0], "USD"), [1, 0, 0, 0]);
 }
 
-#[test]
-fn compare_a_repeated_id_with_a_released_transfer_whose_memo_the_sender_cannot_open() {
-    let mut fixture = Fixture::new(6);
+/// Transfers 300 of a deposit of 1,000 under the id "a", with a memo that the sender cannot open, as release 0.1 did.
+pub fn submit_released_transfer(fixture: &mut Fixture) {
     let (keys, network) = (derive_test_keys(CLIENT), &mut fixture.network);
     let asset = network.get_asset_id("USD");
     let create_payout = |(name, amount)| PayoutDraft {
@@ -203,6 +202,12 @@ fn compare_a_repeated_id_with_a_released_transfer_whose_memo_the_sender_cannot_o
         fixture.committee.submit(&Submission::Payment(payment));
         fixture.get_balances(CLIENT);
     }
+}
+
+#[test]
+fn compare_a_repeated_id_with_a_released_transfer_whose_memo_the_sender_cannot_open() {
+    let mut fixture = Fixture::new(6);
+    submit_released_transfer(&mut fixture);
 
     assert_eq!(fixture.send_call(CLIENT, create_transfer("a", 301)).unwrap_err().code, ErrorCode::Conflict);
     fixture.send_call(CLIENT, create_transfer("a", 300)).unwrap();
