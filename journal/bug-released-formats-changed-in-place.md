@@ -18,3 +18,6 @@ while that commit still counted as unreleased, so they reused its version number
 **Tests.** `recover_the_failures_of_a_checkpoint_of_versions_4_to_6`, `keep_or_migrate_each_record_that_b0d8e7dc_has_stored`, and those of
 `stored_network_b0d8e7dc.rs`. No earlier fixture had a gateway's checkpoint, so this one has two. Its gateways reached them through 10,000 calls that
 set a control, whose records compress well.
+
+The new version also changed the test network's id. `recover_from_a_checkpoint` then failed by 135 ms: it timed one of 10,100 failures, which are copied
+in 56 pages by nullifier, and that order had moved to the 53rd. The test now times the first failure, and requires all within another second.

@@ -170,9 +170,10 @@ fn create_unfunded_order(index: usize) -> NewOrder {
     order
 }
 
+/// Each unfunded order logs two changes, so these force a checkpoint.
+const UNFUNDED_ORDER_COUNT: usize = 10_100;
+
 fn start_checkpoint(fixture: &mut Fixture, member: &'static str) {
-    // Each unfunded order logs two changes, so these force a checkpoint.
-    const UNFUNDED_ORDER_COUNT: usize = 10_100;
     for mut order in (0..UNFUNDED_ORDER_COUNT).map(create_unfunded_order) {
         order.dealers.retain(|dealer| dealer.as_str() != member);
         fixture.start_call(member, Call::SubmitOrder { member: parse_member(member), order });
@@ -225,10 +226,21 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
     assert_eq!(fixture.get_balances(CLIENT).assets, expected_assets);
-    fixture.wait_for_failure("0");
+    let count_final_failures = |fixture: &Fixture| {
+        let is_final_failure =
+            |status: &OrderStatus| matches!(status.state, OrderState::Failed { is_final: true, .. });
+        let events = fixture.events.iter();
+        events
+            .filter(|event| matches!(&event.kind, EventKind::Order(status) if is_final_failure(status)))
+            .count()
+    };
+    fixture.run_until(|fixture| count_final_failures(fixture) > 0);
     // A failure is final after the quote timeout plus 17 s from a start, and its copy takes up to 1 s more.
     let elapsed_ms = fixture.simulation.get_time_ms() - restart_ms;
     assert!((18_000..19_500).contains(&elapsed_ms), "elapsed_ms {elapsed_ms}");
+    // The others follow in the order of their nullifiers, in pages that each take one round trip.
+    fixture.run_for(1_000);
+    assert_eq!(count_final_failures(&fixture), UNFUNDED_ORDER_COUNT);
     let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
     assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
