@@ -3,7 +3,7 @@
 use std::{
     fs::{DirBuilder, File, Permissions, TryLockError},
     io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -212,17 +212,33 @@ fn write_text(path: &Path, text: Result<String, impl ToString>, mode: u32) -> Re
 }
 
 /// Replaces `path` durably, and returns the file open for reading and writing.
+///
+/// An existing file keeps its location behind any symbolic link, its owner and its mode. `mode` is that of a new one.
 pub(crate) fn write_atomically(path: &Path, content: &[u8], mode: u32) -> io::Result<File> {
+    // A link without a target is an error, since its volume may only be unmounted.
+    let path = &if path.is_symlink() { path.canonicalize()? } else { path.to_owned() };
     let file = write_temporary_file(path, content, mode)?.persist(path)?;
     sync_directory(get_parent_directory(path))?;
     Ok(file)
 }
 
-/// Returns a synced file with `content` in the directory of `path`. Its name starts with a dot.
+/// Returns a synced file with `content` in the directory of `path`, and with the owner and mode of any file there.
+/// Its name starts with a dot.
 fn write_temporary_file(path: &Path, content: &[u8], mode: u32) -> io::Result<tempfile::NamedTempFile> {
     let directory = get_parent_directory(path);
     let mut file =
         tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+    if let Ok(metadata) = path.metadata() {
+        // Only root can give a file to another user, and only a member of a group to that group.
+        for (user, group) in [(Some(metadata.uid()), None), (None, Some(metadata.gid()))] {
+            match fchown(file.as_file(), user, group) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                result => result?,
+            }
+        }
+        let max_mode = if mode == SECRET_FILE_MODE { SECRET_FILE_MODE } else { 0o777 };
+        file.as_file().set_permissions(Permissions::from_mode(metadata.mode() & max_mode))?;
+    }
     file.write_all(content)?;
     file.as_file().sync_all()?;
     Ok(file)
