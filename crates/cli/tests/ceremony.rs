@@ -193,7 +193,7 @@ fn create_a_network_among_separate_firms_and_trade_on_it() {
 
 fn check_each_key_has_one_copy(root: &Path) {
     let contents: Vec<_> = list_files(root).map(|path| (fs::read_to_string(&path).unwrap(), path)).collect();
-    let keys: Vec<_> = contents.iter().filter(|(_, path)| path.extension().unwrap() == "key").collect();
+    let keys: Vec<_> = contents.iter().filter(|(_, path)| path.extension() == Some("key".as_ref())).collect();
     assert_eq!(
         keys.len(),
         38 + 5 + 2 + 4 + 2,

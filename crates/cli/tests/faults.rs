@@ -36,7 +36,7 @@ fn keep_every_promise_under_every_fault() {
     // Each fault has had its effect.
     for (name, expected) in [
         ("settlement-0", "refusal=wall_time_ms"),
-        ("settlement-2", "the disk lacks a vote of this node"),
+        ("settlement-2", "the disk may lack votes of this node"),
         ("settlement-5", "the disk lacks a vote of this node"),
     ] {
         let log = fs::read_to_string(output.join("nodes").join(name).join("node.log")).unwrap();
