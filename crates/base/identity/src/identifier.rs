@@ -2,6 +2,8 @@
 
 use std::{borrow::Borrow, fmt, str::FromStr, sync::Arc};
 
+use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
+
 use crate::text_encoding::{ParseError, impl_text_encoding};
 
 /// Maximum length of a member or instrument identifier.
@@ -11,6 +13,12 @@ fn is_valid_identifier(text: &str) -> bool {
     (1..=MAX_IDENTIFIER_BYTES).contains(&text.len())
         && text.trim() == text
         && !text.chars().any(char::is_control)
+}
+
+/// Returns whether `character` has no glyph and no width, as a byte order mark or a zero-width space. Two ids that differ
+/// only in such characters look alike.
+pub fn is_invisible(character: char) -> bool {
+    !character.is_ascii() && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }
 
 /// Returns whether `text` is a number as a spreadsheet abbreviates it, such as `9.13E+08`.

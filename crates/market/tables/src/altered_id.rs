@@ -14,6 +14,7 @@ use crate::{
 const SPREADSHEET_DIGITS: usize = 15;
 /// What a spreadsheet accepts around a number, and need not write again.
 const NUMBER_AFFIXES: [char; 11] = ['+', '.', ',', '%', '(', ')', '$', '€', '£', '¥', ' '];
+const NO_BREAK_SPACES: [char; 3] = ['\u{a0}', '\u{2007}', '\u{202f}'];
 const MONTH_NAMES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 /// The other abbreviations of months in German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
@@ -79,6 +80,8 @@ fn find_alteration(id: &str) -> Option<&'static str> {
         Some("a spreadsheet writes this as a truth value, in its own letter case and language")
     } else if !ComposingNormalizer::new_nfc().is_normalized(id) {
         Some("the text is not in Unicode form NFC, so a program may have decomposed its accented letters")
+    } else if id.contains(NO_BREAK_SPACES) {
+        Some("a no-break space looks like a space, and a program may have replaced one by the other")
     } else if id.contains(['?', char::REPLACEMENT_CHARACTER]) || is_misdecoded(id) {
         Some("a program may have replaced letters of this text, by reading or saving it in another encoding")
     } else {

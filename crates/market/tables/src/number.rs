@@ -5,6 +5,9 @@ use std::borrow::Cow;
 /// Group separators that are never a decimal mark: apostrophes, and ordinary, no-break and thin spaces.
 pub(crate) const NEUTRAL_SEPARATORS: [char; 6] = ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}'];
 
+/// The number of digits to which `%g`, awk and C++ streams round.
+const DEFAULT_PRECISION: usize = 6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DecimalMark {
     Point,
@@ -31,9 +34,10 @@ pub(crate) enum NumberError {
     #[error("the number's decimal mark differs from that of the other numbers in this file")]
     InconsistentMark,
     #[error(
-        "a spreadsheet writes the exponent E+ or E- after rounding a number; format the column as a number"
+        "the exponent stands for digits that a spreadsheet or another program may have dropped in rounding; write all \
+         digits of the number"
     )]
-    RoundedBySpreadsheet,
+    Rounded,
 }
 
 /// Returns the decimal mark of a percentage, which has no group separator.
@@ -45,14 +49,18 @@ pub(crate) fn infer_percent_mark(text: &str) -> Option<DecimalMark> {
     }
 }
 
-/// Returns the exact plain decimal for `1e+06` or `6.1e-05`, as R and pandas write them, and `None` for other text.
+/// Returns the exact plain decimal for `1e+06`, `6.1e-05` or `1.5E7`, and `None` for other text.
 fn expand_exponent(text: &str) -> Option<Result<String, NumberError>> {
     let (mantissa, exponent) = text.split_once(['e', 'E'])?;
     let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
     let (digits, exponent) = ([whole, fraction].concat(), exponent.parse::<i8>().ok()?);
     (whole.len() == 1 && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(())?;
-    if text.contains('E') {
-        return Some(Err(NumberError::RoundedBySpreadsheet));
+    // Programs that omit the plus sign, such as Java's, write every digit. A spreadsheet rounds to its column's width.
+    let has_implied_digits = isize::from(exponent) > fraction.len() as isize;
+    if has_implied_digits
+        && (text.contains("E+") || (text.contains("e+") && digits.len() >= DEFAULT_PRECISION))
+    {
+        return Some(Err(NumberError::Rounded));
     }
     let zeros = "0".repeat(exponent.unsigned_abs().into());
     let (mut number, point_index) =

@@ -3,6 +3,7 @@
 use std::{fmt::Display, ops::RangeInclusive, str::FromStr};
 
 use csv::StringRecord;
+use vireo_identity::is_invisible;
 use vireo_market::{Date, MemberRole, parse_amount};
 use vireo_protocol::{Mode, Side};
 
@@ -135,6 +136,17 @@ impl<'a> Row<'a> {
             text if !text.is_ascii() && text.contains(char::REPLACEMENT_CHARACTER) => {
                 Err(self.create_value_error(column, "the text is not UTF-8; save the file as UTF-8"))
             }
+            text if let Some(character) = text.chars().find(|&character| is_invisible(character)) => {
+                let reason =
+                    format!("it contains the invisible character U+{:04X}; remove it", u32::from(character));
+                Err(self.create_value_error(column, reason))
+            }
+            // The reader takes a quote as syntax only directly after a delimiter.
+            text if text.len() > 1 && text.starts_with('"') && text.ends_with('"') => Err(self
+                .create_value_error(
+                    column,
+                    "the quotes would be part of the value; remove them, or the space before them",
+                )),
             text => Ok(text),
         }
     }

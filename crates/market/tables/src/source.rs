@@ -1,7 +1,6 @@
 //! The text of an input file, and the locations in it.
 
 use std::{
-    borrow::Cow,
     fs::File,
     io::Read,
     path::{Path, PathBuf},
@@ -16,6 +15,8 @@ pub struct Source {
 
 impl Source {
     /// Reads UTF-8 text, or the encoding that a byte order mark names. Invalid bytes become U+FFFD.
+    ///
+    /// Concatenated files have a mark before each part. Before a quote, it would make that quote part of the cell.
     pub fn read(path: &Path, max_bytes: u64) -> Result<Self, InputError> {
         let mut source = Self { path: path.to_owned(), text: String::new() };
         let mut bytes = Vec::new();
@@ -25,7 +26,7 @@ impl Source {
         if bytes.len() as u64 > max_bytes {
             return Err(source.create_file_error(format!("the file exceeds the limit of {max_bytes} bytes")));
         }
-        source.text = Cow::into_owned(encoding_rs::UTF_8.decode(&bytes).0);
+        source.text = encoding_rs::UTF_8.decode(&bytes).0.replace('\u{feff}', "");
         Ok(source)
     }
 

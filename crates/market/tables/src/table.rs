@@ -8,6 +8,7 @@
 use std::{cell::OnceCell, fmt::Display, path::Path};
 
 use csv::StringRecord;
+use vireo_identity::is_invisible;
 
 use crate::{
     InputError, Row, RowPosition, Source,
@@ -237,7 +238,7 @@ impl Table {
         while samples.len() < SAMPLE_COUNT
             && let Some((_, record)) = records.read_next()
         {
-            samples.extend(fields.clone().filter_map(|&(_, index)| infer(record.get(index)?.trim())));
+            samples.extend(fields.clone().filter_map(|&(_, index)| infer(trim_cell(record.get(index)?))));
         }
         samples
     }
@@ -247,11 +248,11 @@ fn find_unanimous<T: Copy + PartialEq>(samples: Vec<T>) -> Option<T> {
     samples.first().copied().filter(|first| samples.iter().all(|sample| sample == first))
 }
 
-/// Removes surrounding whitespace. Most cells have none, and are recognized without decoding a character.
+/// Removes surrounding whitespace and invisible characters. Most cells have none, and are recognized without decoding a character.
 pub(crate) fn trim_cell(cell: &str) -> &str {
     match (cell.as_bytes().first(), cell.as_bytes().last()) {
         (Some(first), Some(last)) if first.is_ascii_graphic() && last.is_ascii_graphic() => cell,
-        _ => cell.trim(),
+        _ => cell.trim_matches(|character: char| character.is_whitespace() || is_invisible(character)),
     }
 }
 

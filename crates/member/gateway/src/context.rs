@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey};
+use vireo_identity::is_invisible;
 use vireo_market::{Market, Order, timing::ATTEMPT_MARGIN_MS};
 use vireo_protocol::{Configuration, DateBound, Nullifier, Payment, Receipt, Submission};
 use vireo_prover::PaymentError;
@@ -231,8 +232,11 @@ pub(crate) fn create_argument_error(message: impl ToString) -> ApiError {
 }
 
 pub(crate) fn check_id(field: &str, id: &str) -> Result<(), ApiError> {
-    if let Some(character) = id.chars().find(|character| character.is_control()) {
-        Err(create_argument_error(format!("{field} must have no control character, got {character:?}")))
+    if let Some(character) = id.chars().find(|character| character.is_control() || is_invisible(*character)) {
+        let character = character.escape_default();
+        Err(create_argument_error(format!(
+            "{field} must have no invisible or control character, got '{character}'"
+        )))
     } else if (1..=MAX_ID_BYTES).contains(&id.len()) {
         Ok(())
     } else {

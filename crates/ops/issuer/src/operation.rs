@@ -218,8 +218,8 @@ impl Operation {
 
 fn derive_tag(signer: &Signer, id: &str) -> Result<Digest, IssuerError> {
     check_count("bytes of an id", id.len(), 1, MAX_OPERATION_ID_BYTES).map_err(create_invalid_error)?;
-    if id.contains(char::is_control) {
-        return Err(create_invalid_error(format!("id {id:?} must have no control character")));
+    if id.contains(char::is_control) || id.contains(vireo_identity::is_invisible) {
+        return Err(create_invalid_error(format!("id {id:?} must have no invisible or control character")));
     }
     Ok(signer.keys.viewing_key.derive_payment_tag(id))
 }

@@ -127,7 +127,7 @@ fn list_each_failure_once_for_a_reader_that_resumes_after_a_restore() {
 #[test]
 fn refuse_an_id_with_a_control_character() {
     let mut fixture = Fixture::new_funded(4);
-    for id in ["a\u{1}b", "a\nb", "\u{1b}[2J", "a\u{85}"] {
+    for id in ["a\u{1}b", "a\nb", "\u{1b}[2J", "a\u{85}", "\u{feff}a", "a\u{200b}b"] {
         let (member, action) = (parse_member(CLIENT), PaymentAction::Withdraw { amount: 1 });
         let payment = NewPayment {
             reference: String::new(),
