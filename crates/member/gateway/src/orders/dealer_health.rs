@@ -2,7 +2,7 @@
 //!
 //! A slow gateway and a dishonest one send the same messages, so no rule gives the best quote in every run. This one
 //! waits while the order has the time, and bounds the total wait that one dealer can cause. It acts only on the reports of
-//! five members of one venue, which include three correct ones.
+//! five members of one of the attempt's own venues, which include three correct ones.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,10 @@ use vireo_market::{
         WAIT_BUDGET_REFILL_MS, WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS,
     },
 };
-use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
+use vireo_protocol::{
+    VenueId,
+    limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
+};
 
 use super::dealer_windows::DealerWindows;
 use crate::venues::DecisionNode;
@@ -27,6 +30,8 @@ pub(super) struct Wait {
     /// The end of the attempt's quote timeout.
     pub timeout_ms: u64,
     pub expiry_ms: u64,
+    /// See [`DealerHealth::find_silence_ms`].
+    pub silence_ms: Option<u64>,
     /// Whether five members have reported the dealer, for this attempt or during it.
     pub is_confirmed: bool,
     /// Whether the dealer has the best quote and holds the award, for which its notes may wait on a slow ledger.
@@ -63,9 +68,12 @@ pub(super) struct DealerHealth {
     pub windows: DealerWindows,
 }
 
-/// Returns the values of the first venue that has [`DECISION_QUORUM`] of `reports`, which are in ascending order.
-fn find_quorum<T: Copy>(reports: impl Iterator<Item = (DecisionNode, T)>) -> Option<Vec<T>> {
-    let reports: Vec<_> = reports.collect();
+/// Returns the values of the first venue that `is_counted` and has [`DECISION_QUORUM`] of `reports`, which are in ascending order.
+fn find_quorum<T: Copy>(
+    reports: impl Iterator<Item = (DecisionNode, T)>,
+    is_counted: impl Fn(VenueId) -> bool,
+) -> Option<Vec<T>> {
+    let reports: Vec<_> = reports.filter(|(member, _)| is_counted(member.venue)).collect();
     let mut venues = reports.chunk_by(|(first, _), (second, _)| first.venue == second.venue);
     Some(venues.find(|reports| reports.len() >= DECISION_QUORUM)?.iter().map(|(_, value)| *value).collect())
 }
@@ -76,17 +84,17 @@ fn is_outage_long(silence_ms: u64, quote_timeout_ms: u64) -> bool {
 }
 
 impl DealerRecord {
-    fn is_late(&self, now_ms: u64) -> bool {
+    fn is_late(&self, now_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> bool {
         let reports =
             self.overdue_reports.iter().filter(|(_, time_ms)| now_ms < **time_ms + REPORT_LIFETIME_MS);
-        find_quorum(reports.map(|(member, _)| (*member, ()))).is_some()
+        find_quorum(reports.map(|(member, _)| (*member, ())), is_counted).is_some()
     }
 
-    fn find_silence_ms(&self, now_ms: u64) -> Option<u64> {
+    fn find_silence_ms(&self, now_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> Option<u64> {
         let reports =
             self.silence_reports.iter().filter(|(_, (time_ms, _))| now_ms < time_ms + SILENCE_LIFETIME_MS);
         let mut durations_ms =
-            find_quorum(reports.map(|(member, (_, duration_ms))| (*member, *duration_ms)))?;
+            find_quorum(reports.map(|(member, (_, duration_ms))| (*member, *duration_ms)), is_counted)?;
         durations_ms.sort_unstable();
         Some(durations_ms[DECISION_WEAK_QUORUM - 1])
     }
@@ -101,9 +109,9 @@ impl DealerHealth {
     /// Returns whether this report confirms the dealer as late.
     pub fn record_overdue(&mut self, now_ms: u64, sender: DecisionNode, dealer: PublicKey) -> bool {
         let record = self.records.entry(dealer).or_default();
-        let was_late = record.is_late(now_ms);
+        let was_late = record.is_late(now_ms, |venue| venue == sender.venue);
         record.overdue_reports.insert(sender, now_ms);
-        !was_late && record.is_late(now_ms)
+        !was_late && record.is_late(now_ms, |venue| venue == sender.venue)
     }
 
     /// Records that `dealer` has responded in time.
@@ -131,25 +139,26 @@ impl DealerHealth {
         }
         for silence in silences {
             let record = self.records.entry(silence.dealer).or_default();
-            let was_silent = record.find_silence_ms(now_ms).is_some();
+            let was_silent = record.find_silence_ms(now_ms, |venue| venue == sender.venue).is_some();
             record.silence_reports.insert(sender, (now_ms, silence.duration_ms));
-            is_any_confirmed |= !was_silent && record.find_silence_ms(now_ms).is_some();
+            is_any_confirmed |=
+                !was_silent && record.find_silence_ms(now_ms, |venue| venue == sender.venue).is_some();
         }
         is_any_confirmed
     }
 
-    pub fn is_late(&self, now_ms: u64, dealer: &PublicKey) -> bool {
-        self.records.get(dealer).is_some_and(|record| record.is_late(now_ms))
+    pub fn is_late(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> bool {
+        self.records.get(dealer).is_some_and(|record| record.is_late(now_ms, |venue| venues.contains(&venue)))
     }
 
     /// Returns whether no other dealer is late. An overload delays all dealers, so it does not explain that.
     pub fn is_only_late_dealer(&self, now_ms: u64, dealer: &PublicKey) -> bool {
-        self.records.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms))
+        self.records.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms, |_| true))
     }
 
-    /// Returns the time since the last heartbeat of a dealer that is confirmed as silent.
-    pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey) -> Option<u64> {
-        self.records.get(dealer)?.find_silence_ms(now_ms)
+    /// Returns the time since the last heartbeat of a dealer that one of `venues` has confirmed as silent.
+    pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> Option<u64> {
+        self.records.get(dealer)?.find_silence_ms(now_ms, |venue| venues.contains(&venue))
     }
 
     /// Returns how many orders may leave the queue of a late `dealer`. None waits for a dealer that is waived anyway.
@@ -158,7 +167,7 @@ impl DealerHealth {
     pub fn count_credits(&self, now_ms: u64, quote_timeout_ms: u64, dealer: &PublicKey) -> usize {
         let is_waived = self.records.get(dealer).is_some_and(|record| {
             record
-                .find_silence_ms(now_ms)
+                .find_silence_ms(now_ms, |_| true)
                 .is_some_and(|silence_ms| is_outage_long(silence_ms, quote_timeout_ms))
                 || record.compute_charged_ms(now_ms) > WAIT_BUDGET_MS / 2
         });
@@ -191,7 +200,7 @@ impl DealerHealth {
     pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
         let record = self.records.get(dealer)?;
         let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
-        if let Some(silence_ms) = record.find_silence_ms(now_ms) {
+        if let Some(silence_ms) = wait.silence_ms {
             let last_waiver_ms = wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
             Some(if is_outage_long(silence_ms, wait.quote_timeout_ms) { 0 } else { last_waiver_ms })
         } else if !wait.is_confirmed || wait.is_halted {
@@ -226,6 +235,7 @@ mod tests {
         quote_timeout_ms: 1_000,
         timeout_ms: 1_000,
         expiry_ms: 7_000,
+        silence_ms: None,
         is_confirmed: true,
         is_awarded: false,
         is_award_unconfirmed: false,
@@ -261,25 +271,29 @@ mod tests {
 
         assert_eq!(confirmations, [false, false, false, false, true, false]);
         assert!(
-            health.is_late(REPORT_LIFETIME_MS - 1, &DEALER) && !health.is_late(REPORT_LIFETIME_MS, &DEALER)
+            health.is_late(REPORT_LIFETIME_MS - 1, &DEALER, &[0])
+                && !health.is_late(REPORT_LIFETIME_MS, &DEALER, &[0])
         );
+        assert!(!health.is_late(0, &DEALER, &[1]));
         health.withdraw_reports(&DEALER);
-        assert!(!health.is_late(0, &DEALER));
+        assert!(!health.is_late(0, &DEALER, &[0]));
     }
 
     #[test]
     fn take_the_duration_of_a_silence_from_a_correct_member_and_only_from_its_latest_list() {
         let mut health = DealerHealth::default();
         for (member, duration_ms) in list_members(5).zip([0, 0, 5_000, 5_100, u64::MAX]) {
-            assert_eq!(health.find_silence_ms(0, &DEALER), None);
+            assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), None);
             health.record_silences(0, member, &[SilentDealer { dealer: DEALER, duration_ms }]);
         }
 
-        assert_eq!(health.find_silence_ms(0, &DEALER), Some(5_000));
-        assert_eq!(health.select_waiver_time_ms(0, &DEALER, &Wait { is_halted: true, ..WAIT }), Some(0));
-        assert_eq!(health.find_silence_ms(SILENCE_LIFETIME_MS, &DEALER), None);
+        assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), Some(5_000));
+        assert_eq!(health.find_silence_ms(0, &DEALER, &[1]), None);
+        let wait = Wait { silence_ms: Some(5_000), is_halted: true, ..WAIT };
+        assert_eq!(health.select_waiver_time_ms(0, &DEALER, &wait), Some(0));
+        assert_eq!(health.find_silence_ms(SILENCE_LIFETIME_MS, &DEALER, &[0]), None);
         health.record_silences(0, DecisionNode { venue: 0, index: 0 }, &[]);
-        assert_eq!(health.find_silence_ms(0, &DEALER), None);
+        assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), None);
     }
 
     #[test]

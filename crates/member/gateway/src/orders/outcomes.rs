@@ -324,7 +324,7 @@ impl Progress {
         let Attempt { order, reports, .. } = &self.attempts[index];
         let is_running = |mask: &DealerMask| {
             order.terms.list_dealers(*mask).all(|dealer| {
-                health.find_silence_ms(conditions.now_ms, dealer).is_none()
+                health.find_silence_ms(conditions.now_ms, dealer, &order.get_authorization().venues).is_none()
                     && !health.windows.has_backlog(dealer)
             })
         };
@@ -431,7 +431,7 @@ impl Attempt {
         conditions.remaining_ms >= conditions.quote_timeout_ms + MAX_WAIT_MS + MIN_SETTLEMENT_MS
             && (self.order.terms.list_dealers(self.reports.waived_dealers)).any(|dealer| {
                 health
-                    .find_silence_ms(conditions.now_ms, dealer)
+                    .find_silence_ms(conditions.now_ms, dealer, &self.order.get_authorization().venues)
                     .is_some_and(|silence_ms| silence_ms < max_silence_ms)
             })
     }

@@ -1,5 +1,6 @@
 //! A slow venue or a second path excludes no client, but the reuse of a traded order's id does.
 
+mod correct_dealers;
 mod dealer_outages;
 mod lying_members;
 mod saturated_dealer;
