@@ -118,7 +118,7 @@ impl Orders {
             context.log.append_change(LogRecord::AttemptDrafted(nullifier, None));
         }
         if was_cancelling && !order.progress.is_cancelling() {
-            order.report_status(context, nullifier);
+            self.queue_failure_report(context, nullifier);
         }
         self.update_indexes(account, nullifier, old_keys, new_keys);
         for action in actions {

@@ -34,19 +34,25 @@ impl Orders {
             self.record_undated_failure(nullifier, failure);
         } else if is_new {
             self.record_failure(nullifier, failure);
-            if self.orders[&nullifier].is_synced {
-                self.report_failure(context, nullifier);
-            } else {
-                // A successor may not know the order, and would send no final event.
-                context.log.run_after_sync(SyncAction::ReportProvisionalFailure(nullifier));
-            }
+            self.queue_failure_report(context, nullifier);
             self.date_failure(context, nullifier);
         }
     }
 
-    /// Reports the provisional failure of an order, unless it has ended since.
-    pub fn report_failure(&self, context: &mut Context, nullifier: Nullifier) {
-        self.orders.get(&nullifier).into_iter().for_each(|order| order.report_status(context, nullifier));
+    /// Reports the status of a failed order after the next sync. A successor that lacks the failure can trade the order.
+    pub(super) fn queue_failure_report(&mut self, context: &mut Context, nullifier: Nullifier) {
+        let history = &mut self.orders.get_mut(&nullifier).expect("the order is open").progress.history;
+        if !std::mem::replace(&mut history.is_failure_report_queued, true) {
+            context.log.run_after_sync(SyncAction::ReportProvisionalFailure(nullifier));
+        }
+    }
+
+    /// Reports the provisional failure of an order, which is now synced, unless the order has ended since.
+    pub fn report_failure(&mut self, context: &mut Context, nullifier: Nullifier) {
+        if let Some(order) = self.orders.get_mut(&nullifier) {
+            order.progress.history.is_failure_report_queued = false;
+            order.report_status(context, nullifier);
+        }
     }
 
     /// Ends an order that has too little time for another attempt. A failure would cancel one that is still live.

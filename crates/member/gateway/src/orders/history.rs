@@ -104,6 +104,8 @@ pub(super) struct History {
     pub is_single_path: bool,
     /// Whether the previous attempt has ended before five members could report its dealer.
     pub needs_early_probe: bool,
+    /// Whether an event of the order's failure waits for a sync. It shows the status at that time.
+    pub is_failure_report_queued: bool,
 }
 
 impl History {

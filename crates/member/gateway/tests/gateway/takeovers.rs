@@ -172,6 +172,42 @@ fn report_no_failure_before_the_commit_of_its_order() {
     assert!(fixture.simulation.get_time_ms() >= commit_ms, "the failure precedes the order's commit");
 }
 
+/// Sends `call` while order `a` is in its auction and order `b` waits for the notes of `a`. Returns `is_cancelling` of
+/// each provisional event of `order_id`, after checking that none precedes the commit.
+fn list_cancellation_events(order_id: &str, call: Call) -> Vec<bool> {
+    const SYNC_DELAY_MS: u64 = 1_000;
+    let mut fixture = Fixture::with_quote_timeout(1, 5_000).fund_members();
+    fixture.prices.clear();
+    for order_id in ["a", "b"] {
+        fixture.submit_order(&create_order(order_id, 6 * MILLION, Mode::Proven)).unwrap();
+        fixture.run_for(100);
+    }
+    // The sync for this call delays the gateway's next one, and the venue confirms the cancellation meanwhile.
+    fixture.simulation.conditions.sync_delay_ms = SYNC_DELAY_MS..=SYNC_DELAY_MS;
+    fixture.start_call(CLIENT, Call::ListOpenOrders { member: parse_member(CLIENT), after_nullifier: None });
+    fixture.run_for(20);
+    fixture.simulation.conditions.sync_delay_ms = 1..=1;
+
+    fixture.start_call(CLIENT, call);
+
+    fixture.run_for(SYNC_DELAY_MS / 2);
+    assert_eq!(fixture.list_order_statuses(order_id), [] as [&OrderStatus; 0], "no failure is committed");
+    assert_eq!(fixture.wait_for_failure(order_id), Failure::Cancelled);
+    let statuses = fixture.list_order_statuses(order_id).into_iter();
+    statuses.filter(|status| !status.is_final()).map(|status| status.is_cancelling).collect()
+}
+
+#[test]
+fn report_a_cancellation_once_and_only_after_its_commit() {
+    let member = parse_member(CLIENT);
+    for order_id in ["b", "a"] {
+        let cancellation = Call::CancelOrder { member: member.clone(), order_id: order_id.to_owned() };
+        for call in [cancellation, Call::SetKillSwitch { member: member.clone(), is_on: true }] {
+            assert_eq!(list_cancellation_events(order_id, call), [false], "order_id {order_id}");
+        }
+    }
+}
+
 #[test]
 fn waive_a_stopped_dealer_in_the_attempt_of_the_previous_replica() {
     let mut fixture = Fixture::new_funded(1);
