@@ -1,12 +1,23 @@
 //! The parts of `vireo backup create` and `restore` that handle plaintext.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, error::Error, path::Path};
 
 use anyhow::Result;
 use vireo_gateway::api::{Controls, DealerLimits, MembersFile};
 use vireo_protocol::NetworkId;
+use vireo_replication::StorageConfig;
 use vireo_reports::Viewer;
 use vireo_runtime::{NodeConfig, Role, read_secret_json};
+
+pub fn apply_raft_log(
+    config: &NodeConfig,
+    data_directory: &Path,
+) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let storage_config = vireo_gateway::create_storage_config(data_directory, config.auction_byte_budget);
+    let network_id = *config.load_configuration()?.get_network_id();
+    let group = vireo_gateway::create_group_config(config, config.load_secret()?, network_id)?;
+    Ok(vireo_replication::apply_raft_log(StorageConfig { group, ..storage_config })?)
+}
 
 pub fn check_data(config: &NodeConfig, data_directory: &Path) -> Result<()> {
     if config.role == Role::Gateway {

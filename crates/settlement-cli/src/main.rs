@@ -136,6 +136,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Recovery(command) => recovery::run_command(command)?,
         Command::Backup(command) => backup::run_command(
             command,
+            |config, _| Err(create_role_error(config.role).into()),
             |_, _| Ok(()),
             |config, _, _| Err(create_role_error(config.role).into()),
         )?,

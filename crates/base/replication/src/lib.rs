@@ -25,7 +25,7 @@ mod table;
 pub use cache::Cache;
 pub use config::{ExternalState, FileSpec, GroupConfig, LogSpec, Retention, StartMode, StorageConfig};
 pub use error::StorageError;
-pub use group::{Obstacle, ReplicaMessage};
+pub use group::{Obstacle, ReplicaMessage, apply_raft_log};
 pub use session::{Continuity, LogWriter, MAX_WRITE_BYTES, Session, StartKind};
 pub use storage::{Status, Storage};
 pub use vireo_runtime::{RAFT_DIRECTORY, REPLICA_COUNT, ReplicaState};

@@ -315,6 +315,39 @@ fn restore_a_standbys_backup_and_start_it_alone(gateway: &Gateway) {
 }
 
 #[test]
+fn back_up_the_writes_that_only_the_raft_log_of_a_restarted_replica_holds() {
+    let test = start_network();
+    let gateway = Gateway { test: &test, name: CLIENT_GATEWAY };
+    let [active, ..] = gateway.wait_until_complete();
+    submit_order(&gateway, active, "backed-up", &DEALERS);
+    let config = gateway.load_config(active);
+    let has_order = |directory: &Path| {
+        read_files(directory).values().any(|bytes| bytes.windows(9).any(|id| id == b"backed-up"))
+    };
+    // The other two replicas may have committed it.
+    let mut paths =
+        fs::read_dir(config.data_directory.join("raft")).unwrap().map(|entry| entry.unwrap().path());
+    let raft_log = paths.find(|path| path.to_str().unwrap().contains("raft/log-")).unwrap();
+    support::wait_until(|| has_order(&raft_log));
+    test.network.kill_node(gateway.name).unwrap();
+    let kill_time = jiff::Timestamp::now();
+
+    // A start truncates the logs to their checkpoint, and without a peer no entry is applied again.
+    gateway.start_replica(active);
+    gateway.wait_for_status(&[active], |status| status.obstacle.is_some());
+    let config_argument = format!("--config {}", gateway.get_config_file(active).display());
+    let manifest = test.read_json(&format!("backup create {config_argument} --output backup"), 0);
+
+    assert!(has_order(&test.get_path("backup")), "the backup lacks an acknowledged order");
+    let backup_time: jiff::Timestamp = manifest["time"].as_str().unwrap().parse().unwrap();
+    assert!(backup_time <= kill_time, "backup_time {backup_time} follows kill_time {kill_time}");
+    (0..3).for_each(|index| gateway.wipe_replica(index));
+    test.run_vireo(&format!("backup restore backup {config_argument}"));
+    test.network.restart_node(gateway.name).unwrap();
+    gateway.read_api(gateway.wait_until_complete()[0], CLIENT, "GET /v1/orders/backed-up", "");
+}
+
+#[test]
 fn refuse_wrong_input_and_recover_from_the_loss_of_every_replica() {
     let test = start_network();
     let [client, dealer] = [CLIENT_GATEWAY, DEALER_GATEWAY].map(|name| Gateway { test: &test, name });

@@ -51,6 +51,6 @@ pub use auctions::{AUCTION_DIRECTORY, visit_match_notices};
 pub use context::Completion;
 pub use event_cache::EventCache;
 pub use gateway::GatewayCore;
-pub use node::{create_storage_config, run_gateway_node};
+pub use node::{create_group_config, create_storage_config, run_gateway_node};
 pub use orders::{is_bond_corrected, resolve_date, validate_order};
 pub use storage::{abandon_open_orders, check_log_segments, read_stored_controls};

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    error::Error,
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::PermissionsExt,
@@ -26,15 +27,20 @@ use crate::{
 /// The settlement node's tables refer to its logs, so they are copied first.
 const STORE_PATH: &str = "ledger";
 const TABLES_PATH: &str = "ledger/tables";
+/// A replica's logs and table are being replaced while it exists.
+const INSTALLING_PATH: &str = "raft/installing";
 const MAX_OPEN_ATTEMPTS: usize = 1_000;
+
+/// Applies the Raft log in the given copy of a replica's data directory to its logs, files and table, and deletes it.
+pub type ApplyRaftLog = fn(&NodeConfig, &Path) -> std::result::Result<(), Box<dyn Error + Send + Sync>>;
 
 /// Returns the paths that a node of `role` does better without than with an old copy of.
 fn list_excluded_paths(role: Role) -> &'static [&'static str] {
     match role {
         // Without its votes, a node abstains until it cannot repeat one. It fetches the latest proofs again.
         Role::Settlement => &["consensus", "blocks", "pending", "proofs/progress", "ledger/import"],
-        // A restored replica starts a new group, or receives the state of its peers.
-        Role::Gateway => &[RAFT_DIRECTORY],
+        // It is a part of a peer's state.
+        Role::Gateway => &["raft/incoming"],
         _ => &[],
     }
 }
@@ -132,12 +138,58 @@ impl Copier<'_> {
     fn copy_log(&mut self, directory: &Path) -> Result<()> {
         let mut files = self.open_files(directory)?;
         files.retain(|path, _| is_segment_path(path));
+        self.copy_open_files(files)
+    }
+
+    fn copy_open_files(&mut self, mut files: BTreeMap<PathBuf, File>) -> Result<()> {
         while let Some((path, file)) = files.pop_first() {
-            let duplicate = file.try_clone().map_err(BackupError::from_io(&path))?;
-            let length = measure_segment(&path, duplicate, files.is_empty())?;
+            let mut length = u64::MAX;
+            if is_segment_path(&path) {
+                let has_successor = (files.keys().next()).is_some_and(|next_path| {
+                    is_segment_path(next_path) && next_path.parent() == path.parent()
+                });
+                let duplicate = file.try_clone().map_err(BackupError::from_io(&path))?;
+                length = measure_segment(&path, duplicate, !has_successor)?;
+            }
             self.copy_file(&path, file.take(length))?;
         }
         Ok(())
+    }
+
+    /// Copies the files of one moment, as a crash would leave them. The logs therefore reach the checkpoint in `raft/`,
+    /// and the Raft log has every later write.
+    fn copy_replica(&mut self) -> Result<()> {
+        let raft_directory = self.source.join(RAFT_DIRECTORY);
+        for _ in 0..MAX_OPEN_ATTEMPTS {
+            let (raft_files, other_files): (BTreeMap<_, _>, _) = self
+                .open_files(self.source)?
+                .into_iter()
+                .partition(|(path, _)| path.starts_with(&raft_directory));
+            let raft_paths = Vec::from_iter(raft_files.keys().cloned());
+            if raft_paths.iter().any(|path| path.starts_with(self.source.join(INSTALLING_PATH))) {
+                return Err(BackupError::Installing(self.source.to_owned()));
+            }
+            let result = self.copy_open_files(raft_files);
+            // A purged segment of the Raft log is renamed, and then overwritten.
+            if raft_paths.iter().all(|path| path.exists()) {
+                return result.and_then(|()| self.copy_open_files(other_files));
+            }
+            for file in std::mem::take(&mut self.files) {
+                let path = self.destination.join(file.path);
+                fs::remove_file(&path).map_err(BackupError::from_io(&path))?;
+            }
+        }
+        Err(BackupError::Unstable(raft_directory))
+    }
+
+    fn copy_node(&mut self, role: Role) -> Result<()> {
+        self.copy_tables(self.source.join(TABLES_PATH))?;
+        // A node prunes an entry of its log once an archive or its table has it, so those are copied after the log.
+        let log_directory = self.source.join(get_log_path(role));
+        self.copy_directory(&log_directory)?;
+        self.excluded_paths.push(log_directory);
+        self.copy_tables(self.source.join(TABLE_DIRECTORY))?;
+        self.copy_directory(self.source)
     }
 
     fn copy_directory(&mut self, directory: &Path) -> Result<()> {
@@ -178,6 +230,18 @@ pub(crate) fn check_tables(data_directory: &Path, origin_directory: &Path) -> Re
         .map_err(|source| BackupError::DamagedTables { path: origin_directory.join(TABLES_PATH), source })
 }
 
+fn describe_files(directory: &Path) -> Result<Vec<BackupFile>> {
+    let mut files = Vec::new();
+    for entry in WalkDir::new(directory).sort_by_file_name() {
+        let entry = entry.map_err(|error| BackupError::from_io(directory)(error.into()))?;
+        if entry.file_type().is_file() {
+            let path = entry.path().strip_prefix(directory).expect("every path is below the directory");
+            files.push(BackupFile::read(directory, path.to_owned())?);
+        }
+    }
+    Ok(files)
+}
+
 fn open_if_present(path: &Path) -> Result<Option<File>> {
     match File::open(path) {
         // A node deletes its files, but a link without a target is data that cannot be reached.
@@ -201,6 +265,7 @@ fn find_data_time_ms(config: &NodeConfig) -> u64 {
 pub fn create_backup(
     config: &NodeConfig,
     output_directory: &Path,
+    apply_raft_log: ApplyRaftLog,
     report_progress: impl Fn(u64, u64),
 ) -> Result<Manifest> {
     let signing_key = SigningKey::from_secret(&config.load_secret()?);
@@ -235,18 +300,19 @@ pub fn create_backup(
         report_progress: &report_progress,
     };
     copier.total_byte_count = copier.estimate_byte_count();
-    copier.copy_tables(source.join(TABLES_PATH))?;
-    // A node prunes an entry of its log once an archive or its table has it, so those are copied after the log.
-    let log_directory = source.join(get_log_path(config.role));
-    copier.copy_directory(&log_directory)?;
-    copier.excluded_paths.push(log_directory);
-    copier.copy_tables(source.join(TABLE_DIRECTORY))?;
-    copier.copy_directory(&source)?;
+    let is_replica = config.role == Role::Gateway && source.join(RAFT_DIRECTORY).exists();
+    if is_replica { copier.copy_replica() } else { copier.copy_node(config.role) }?;
     check_tables(&copier.destination, &source)?;
 
     let (name, role, node_key) = (config.name.clone(), config.role, signing_key.get_public_key());
-    let manifest = Manifest { name, role, node_key, network_id, started_at_ms, files: copier.files };
+    let mut manifest = Manifest { name, role, node_key, network_id, started_at_ms, files: copier.files };
     manifest.check_log(&source)?;
+    // A replica syncs only its Raft log, and a restored one starts a new group or receives the state of its peers.
+    if is_replica {
+        apply_raft_log(config, &copier.destination)
+            .map_err(|error| BackupError::RaftLog { path: source.join(RAFT_DIRECTORY), source: error })?;
+        manifest.files = describe_files(&copier.destination)?;
+    }
     manifest.write(staging.path(), &signing_key)?;
     fs::rename(staging.path(), &output_path).and_then(|()| sync_directory(&parent)).map_err(&output_error)?;
     staging.disable_cleanup(true);

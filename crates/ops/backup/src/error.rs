@@ -37,6 +37,10 @@ pub enum BackupError {
     Damaged(PathBuf),
     #[error("the tables in {path} are damaged")]
     DamagedTables { path: PathBuf, source: vireo_store::StoreError },
+    #[error("{0} is being replaced with the data of a peer; let its replica finish, or back up another one")]
+    Installing(PathBuf),
+    #[error("cannot apply the Raft log in {path} to the copy of its replica's data; back up another replica")]
+    RaftLog { path: PathBuf, source: Box<dyn std::error::Error + Send + Sync> },
     #[error("the backup has {field} {actual}, but this node has {expected}")]
     WrongNode { field: &'static str, expected: String, actual: String },
     #[error("{0} is not a key backup, is damaged, or was encrypted with another wrapping key")]

@@ -11,7 +11,7 @@ mod keys;
 mod manifest;
 mod restore;
 
-pub use create::create_backup;
+pub use create::{ApplyRaftLog, create_backup};
 pub use error::BackupError;
 pub use keys::{export_keys, import_keys};
 pub use manifest::{BackupFile, DATA_DIRECTORY, Manifest};

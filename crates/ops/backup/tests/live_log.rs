@@ -7,7 +7,9 @@ use std::{
     thread,
 };
 
-use vireo_backup::{BackupError, StagedRestore, create_backup, export_keys, import_keys, verify_backup};
+use vireo_backup::{
+    ApplyRaftLog, BackupError, StagedRestore, create_backup, export_keys, import_keys, verify_backup,
+};
 use vireo_crypto::Secret;
 use vireo_protocol::{Configuration, Nullifier, Parameters};
 use vireo_prover::testing::create_genesis_spec;
@@ -16,6 +18,7 @@ use vireo_store::Store;
 
 const RETAINED_ENTRY_COUNT: u64 = 20;
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 4 << 10, first_recovered_position: None };
+const REFUSE_RAFT_LOG: ApplyRaftLog = |_, _| Err("the node is not a replica".into());
 
 /// The key file is inside the data directory.
 fn create_config(directory: &Path) -> NodeConfig {
@@ -51,7 +54,7 @@ fn restore_every_synced_and_unpruned_entry_without_a_gap() {
             for round in 0..20 {
                 let (min_key, backup) =
                     (synced_key.load(SeqCst), directory.path().join(format!("backup-{round}")));
-                let manifest = create_backup(&config, &backup, ignore_progress).unwrap();
+                let manifest = create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress).unwrap();
                 assert!(manifest.files.iter().all(|file| file.path.starts_with("log")));
                 let data_directory = directory.path().join(format!("restored-{round}"));
                 StagedRestore::new(
@@ -81,7 +84,8 @@ fn refuse_a_damaged_log_and_an_output_inside_the_data_directory() {
     let config = create_config(directory.path());
     let (mut log, _) = open_log(&config.data_directory);
     (1..10).for_each(|key| log.append(&[1; 1_000], key).and_then(|_| log.sync()).unwrap());
-    let result = create_backup(&config, &config.data_directory.join("backup"), ignore_progress);
+    let result =
+        create_backup(&config, &config.data_directory.join("backup"), REFUSE_RAFT_LOG, ignore_progress);
     assert!(matches!(result, Err(BackupError::InsideDataDirectory(_))));
 
     let (path, backup) =
@@ -90,7 +94,7 @@ fn refuse_a_damaged_log_and_an_output_inside_the_data_directory() {
     bytes[500] ^= 1;
     std::fs::write(path, bytes).unwrap();
     assert!(matches!(
-        create_backup(&config, &backup, ignore_progress),
+        create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress),
         Err(BackupError::Log(LogError::Corrupt { .. }))
     ));
     assert!(!backup.exists());
@@ -101,7 +105,7 @@ fn refuse_a_data_directory_without_a_log() {
     let directory = tempfile::tempdir().unwrap();
     let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));
     assert!(
-        create_backup(&config, &backup, ignore_progress)
+        create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress)
             .unwrap_err()
             .to_string()
             .contains("has no log segment")
@@ -118,11 +122,11 @@ fn copy_a_linked_segment_and_refuse_a_link_without_a_target() {
     let (segment, target) =
         (config.data_directory.join("log/0000000000.segment"), directory.path().join("moved"));
     std::fs::rename(&segment, &target).and_then(|()| symlink(&target, &segment)).unwrap();
-    create_backup(&config, &backup, ignore_progress).unwrap();
+    create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress).unwrap();
     assert_eq!(open_log(&backup.join("data")).1, [7]);
 
     symlink(directory.path().join("unmounted"), config.data_directory.join("drop-copy")).unwrap();
-    let result = create_backup(&config, &directory.path().join("second"), ignore_progress);
+    let result = create_backup(&config, &directory.path().join("second"), REFUSE_RAFT_LOG, ignore_progress);
     assert!(matches!(result, Err(BackupError::Io { path, .. }) if path.ends_with("drop-copy")));
 }
 
@@ -132,10 +136,10 @@ fn refuse_a_link_to_tables_that_has_no_target() {
     let config = create_config(directory.path());
     drop(open_log(&config.data_directory));
     std::fs::create_dir(config.data_directory.join("ledger")).unwrap();
-    create_backup(&config, &directory.path().join("first"), ignore_progress).unwrap();
+    create_backup(&config, &directory.path().join("first"), REFUSE_RAFT_LOG, ignore_progress).unwrap();
     symlink(directory.path().join("unmounted"), config.data_directory.join("ledger/tables")).unwrap();
 
-    let result = create_backup(&config, &directory.path().join("second"), ignore_progress);
+    let result = create_backup(&config, &directory.path().join("second"), REFUSE_RAFT_LOG, ignore_progress);
 
     assert!(matches!(result, Err(BackupError::Io { path, .. }) if path.ends_with("ledger/tables")));
 }
@@ -147,7 +151,8 @@ fn copy_the_log_before_the_archive_that_receives_its_pruned_entries() {
     let log_paths = ["log", "drop-copy/0000000001"].map(Path::new);
     log_paths.iter().for_each(|path| drop(Log::open(config.data_directory.join(path)).unwrap()));
     // The manifest lists the files in the order in which they were copied.
-    let manifest = create_backup(&config, &directory.path().join("backup"), ignore_progress).unwrap();
+    let manifest =
+        create_backup(&config, &directory.path().join("backup"), REFUSE_RAFT_LOG, ignore_progress).unwrap();
     assert_eq!(Vec::from_iter(manifest.files.iter().map(|file| file.path.parent().unwrap())), log_paths);
 }
 
@@ -157,7 +162,8 @@ fn copy_the_fix_log_of_a_gateway_after_its_own_log() {
     let config = NodeConfig { role: vireo_runtime::Role::Gateway, ..create_config(directory.path()) };
     let log_paths = ["log", "fix"].map(Path::new);
     log_paths.iter().for_each(|path| drop(Log::open(config.data_directory.join(path)).unwrap()));
-    let manifest = create_backup(&config, &directory.path().join("backup"), ignore_progress).unwrap();
+    let manifest =
+        create_backup(&config, &directory.path().join("backup"), REFUSE_RAFT_LOG, ignore_progress).unwrap();
     assert_eq!(Vec::from_iter(manifest.files.iter().map(|file| file.path.parent().unwrap())), log_paths);
 }
 
@@ -177,7 +183,10 @@ fn export_every_renewed_key_share_and_keep_it_out_of_the_data_backup() {
 
         open_log(&config.data_directory);
         assert_eq!(
-            create_backup(&config, &directory.path().join("backup"), ignore_progress).unwrap().files.len(),
+            create_backup(&config, &directory.path().join("backup"), REFUSE_RAFT_LOG, ignore_progress)
+                .unwrap()
+                .files
+                .len(),
             1
         );
     }
@@ -224,7 +233,7 @@ fn report_the_bytes_before_each_file() {
     let record_progress =
         |byte_count, total_byte_count| reports.borrow_mut().push((byte_count, total_byte_count));
 
-    let manifest = create_backup(&config, &backup, record_progress).unwrap();
+    let manifest = create_backup(&config, &backup, REFUSE_RAFT_LOG, record_progress).unwrap();
     let creation_reports = reports.take();
     verify_backup(&backup, record_progress).unwrap();
     let verification_reports = reports.take();
@@ -245,7 +254,7 @@ fn start_no_node_on_an_interrupted_restore_and_let_it_be_repeated() {
     let (config, backup) = (create_config(directory.path()), directory.path().join("backup"));
     let (mut log, _) = open_log(&config.data_directory);
     log.append(&[1], 7).and_then(|_| log.sync()).unwrap();
-    create_backup(&config, &backup, ignore_progress).unwrap();
+    create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress).unwrap();
     let config = NodeConfig { data_directory: directory.path().join("restored"), ..config };
     let staged = StagedRestore::new(&config, &backup, ignore_progress).unwrap();
     // A directory with content at the log's path makes its rename fail.
@@ -269,7 +278,8 @@ fn copy_no_key_file_through_a_link() {
     symlink(&key_directory, config.data_directory.join("keys")).unwrap();
     config.key_file = config.data_directory.join("keys/node.key");
     open_log(&config.data_directory);
-    let manifest = create_backup(&config, &directory.path().join("backup"), ignore_progress).unwrap();
+    let manifest =
+        create_backup(&config, &directory.path().join("backup"), REFUSE_RAFT_LOG, ignore_progress).unwrap();
     let paths = Vec::from_iter(manifest.files.iter().map(|file| file.path.as_path()));
     assert_eq!(paths, [Path::new("log/0000000000.segment")]);
 }
@@ -283,7 +293,7 @@ fn refuse_to_back_up_a_damaged_table() {
     let ledger_directory = config.data_directory.join("ledger");
     let (mut store, _) = Store::open(&ledger_directory, config.load_configuration().unwrap()).unwrap();
     store.load_nullifiers((0..=u8::MAX).map(|byte| Nullifier([byte; 32]))).unwrap();
-    create_backup(&config, &directory.path().join("intact"), ignore_progress).unwrap();
+    create_backup(&config, &directory.path().join("intact"), REFUSE_RAFT_LOG, ignore_progress).unwrap();
     verify_backup(&directory.path().join("intact"), ignore_progress).unwrap();
     let mut entries = std::fs::read_dir(ledger_directory.join("tables/permanent/tables")).unwrap();
     let path = entries.next().unwrap().unwrap().path();
@@ -291,7 +301,7 @@ fn refuse_to_back_up_a_damaged_table() {
     bytes[100] ^= 1;
     std::fs::write(path, bytes).unwrap();
 
-    let result = create_backup(&config, &directory.path().join("damaged"), ignore_progress);
+    let result = create_backup(&config, &directory.path().join("damaged"), REFUSE_RAFT_LOG, ignore_progress);
 
     assert!(matches!(result, Err(BackupError::DamagedTables { .. })), "the damage is not detected");
     assert!(!directory.path().join("damaged").exists());
@@ -316,7 +326,7 @@ fn restore_every_row_that_the_log_refers_to_during_puts_and_merges() {
             for round in 0..8 {
                 let [backup, data_directory] =
                     ["backup", "restored"].map(|name| directory.path().join(format!("{name}-{round}")));
-                create_backup(&config, &backup, ignore_progress).unwrap();
+                create_backup(&config, &backup, REFUSE_RAFT_LOG, ignore_progress).unwrap();
                 let restored_config = NodeConfig { data_directory: data_directory.clone(), ..config.clone() };
                 StagedRestore::new(&restored_config, &backup, ignore_progress)
                     .and_then(StagedRestore::commit)

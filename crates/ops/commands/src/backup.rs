@@ -8,7 +8,8 @@ use std::{
 use anyhow::{Context, Result};
 use serde_json::json;
 use vireo_backup::{
-    DATA_DIRECTORY, Manifest, StagedRestore, create_backup, export_keys, import_keys, verify_backup,
+    ApplyRaftLog, DATA_DIRECTORY, Manifest, StagedRestore, create_backup, export_keys, import_keys,
+    verify_backup,
 };
 use vireo_crypto::Secret;
 use vireo_runtime::{
@@ -89,13 +90,18 @@ pub type PrepareData = fn(&NodeConfig, &Path, u64) -> Result<()>;
 /// Fails if the data in a directory lacks a part of a log, for a role other than settlement.
 pub type CheckData = fn(&NodeConfig, &Path) -> Result<()>;
 
-pub fn run_command(command: BackupCommand, check_data: CheckData, prepare_data: PrepareData) -> Result<()> {
+pub fn run_command(
+    command: BackupCommand,
+    apply_raft_log: ApplyRaftLog,
+    check_data: CheckData,
+    prepare_data: PrepareData,
+) -> Result<()> {
     raise_open_file_limit()?;
     match command {
         BackupCommand::Create { node, output, is_json } => {
             check_absent(&output)?;
             let config = NodeConfig::load(node.config)?;
-            let manifest = create_backup(&config, &output, create_byte_reporter())?;
+            let manifest = create_backup(&config, &output, apply_raft_log, create_byte_reporter())?;
             // The copy is checked, since a running node may be pruning the original.
             if let Err(error) = check_copy(&config, &output.join(DATA_DIRECTORY), check_data) {
                 fs::remove_dir_all(&output).with_context(|| format!("cannot remove {}", output.display()))?;

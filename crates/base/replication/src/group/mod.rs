@@ -46,7 +46,7 @@ use self::{
     store::Store,
     types::{EntryId, Lineage, Types},
 };
-pub use self::{messages::ReplicaMessage, recovery::Obstacle};
+pub use self::{messages::ReplicaMessage, recovery::Obstacle, store::apply_raft_log};
 use crate::{
     GroupConfig, ReplicaState, StartMode, Status, StorageConfig, StorageError,
     storage::{Context, spawn_thread},

@@ -1,18 +1,33 @@
 //! The state machine on disk: the logs and files, with the checkpoint to which a start returns.
 
-use std::sync::Arc;
+use std::{fs, path::Path, sync::Arc, time::SystemTime};
 
-use vireo_runtime::Log;
+use vireo_runtime::{Log, RAFT_DIRECTORY, get_segment_path};
 
 use super::{
-    directory::{Checkpoint, Directory},
+    directory::{Checkpoint, Directory, list_paths},
     raft_log::RaftLog,
     types::{AppliedState, Command, Entry, Lineage, Payload, Voters},
 };
 use crate::{
-    GroupConfig, REPLICA_COUNT, StorageError,
+    GroupConfig, REPLICA_COUNT, StorageConfig, StorageError,
     streams::{Operation, Streams},
 };
+
+/// Turns a copy of a replica's directory into that of a node without peers, with every write of its Raft log.
+pub fn apply_raft_log(config: StorageConfig) -> Result<(), StorageError> {
+    let (path, raft_path) = (config.data_directory.clone(), config.data_directory.join(RAFT_DIRECTORY));
+    let group = config.group.clone().ok_or(StorageError::ReplicatedDirectory { path })?;
+    Store::found_lineage(Arc::new(Directory::open(Arc::new(config), &group)?), &group, false)?;
+    fs::remove_dir_all(&raft_path).map_err(StorageError::from_io(&raft_path))
+}
+
+/// Returns the time of the last write to the log in `directory`.
+fn find_write_time(directory: &Path) -> Result<Option<SystemTime>, StorageError> {
+    let read_time =
+        |path: &_| fs::metadata(path).and_then(|file| file.modified()).map_err(StorageError::from_io(path));
+    list_paths(directory)?.iter().try_fold(None, |time, path| Ok(time.max(Some(read_time(path)?))))
+}
 
 pub struct Store {
     pub directory: Arc<Directory>,
@@ -22,15 +37,25 @@ pub struct Store {
 }
 
 impl Store {
-    /// Truncates the logs to `checkpoint`, and opens them.
+    /// Truncates the logs to `checkpoint`, and opens them. Each keeps the time of its last write, which dates a backup.
     pub fn open(directory: Arc<Directory>, checkpoint: Checkpoint) -> Result<Self, StorageError> {
         let get_log_path = |name| {
             Ok::<_, StorageError>(directory.config.data_directory.join(directory.config.find_log(name)?.name))
         };
+        let mut write_times = Vec::new();
         for (name, end) in &checkpoint.log_ends {
-            Log::truncate(&get_log_path(name)?, *end)?;
+            let path = get_log_path(name)?;
+            write_times.extend(
+                find_write_time(&path)?.map(|time| (get_segment_path(&path, end.segment_index), time)),
+            );
+            Log::truncate(&path, *end)?;
         }
         let streams = Streams::open(directory.config.clone())?;
+        for (path, time) in write_times {
+            fs::File::open(&path)
+                .and_then(|file| file.set_modified(time))
+                .map_err(StorageError::from_io(&path))?;
+        }
         let log_ends = streams.list_log_ends();
         if let Some((name, end)) = checkpoint.log_ends.iter().find(|(name, end)| log_ends[*name] != **end) {
             return Err(StorageError::from_damage(
@@ -135,6 +160,30 @@ mod tests {
     fn list_keys(store: &mut Store) -> Vec<u64> {
         store.streams.flush_logs().unwrap();
         store.streams.read_log("first").unwrap().iter().map(|entry| entry.retention_key).collect()
+    }
+
+    #[test]
+    fn keep_the_time_of_the_last_write_across_a_start() {
+        let root = tempfile::tempdir().unwrap();
+        let (config, group) = create_configs(root.path());
+        let directory = Arc::new(Directory::open(config, &group).unwrap());
+        Store::found_lineage(directory.clone(), &group, false).unwrap();
+        let open_store =
+            || Store::open(directory.clone(), directory.recover_checkpoint().unwrap().unwrap()).unwrap();
+        let (mut store, log_path) = (open_store(), root.path().join("first"));
+        (2..4).for_each(|index| store.apply_entry(&create_entry(index)).unwrap());
+        assert_eq!(list_keys(&mut store), [2, 3]);
+        let get_time = |seconds| SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        for (index, seconds) in [(0, 100), (1, 200)] {
+            fs::File::open(get_segment_path(&log_path, index))
+                .unwrap()
+                .set_modified(get_time(seconds))
+                .unwrap();
+        }
+
+        open_store();
+
+        assert_eq!(find_write_time(&log_path).unwrap(), Some(get_time(200)));
     }
 
     #[test]

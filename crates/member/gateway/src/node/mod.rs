@@ -13,8 +13,9 @@ use std::{convert::Infallible, io, path::PathBuf, pin::pin, sync::Arc, time::Dur
 use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
+use vireo_crypto::Secret;
 use vireo_market::Market;
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, NetworkId};
 use vireo_replication::{
     GroupConfig, ReplicaState, StartKind, StartMode, Storage, StorageConfig, StorageError,
 };
@@ -149,18 +150,26 @@ impl<'a> Replica<'a> {
 
     fn create_storage_config(&self, start_mode: StartMode) -> anyhow::Result<StorageConfig> {
         let NodeProcess { config, secret, .. } = &self.process;
-        let storage_config = create_storage_config(&config.data_directory, config.auction_byte_budget);
-        let Some((index, listen_address)) = config.replica_index.zip(config.replica_listen_address) else {
-            return Ok(storage_config);
-        };
-        let addresses =
-            config.replica_addresses.clone().try_into().ok().context("replica_addresses is invalid")?;
+        let group =
+            create_group_config(config, secret.clone(), *self.initial_configuration.get_network_id())?;
         let external_state = Some(Arc::new(StandbyVenues(self.venues_file.clone())) as _);
-        let network_id = *self.initial_configuration.get_network_id();
-        let group = GroupConfig::new(index, listen_address, addresses, secret.clone(), network_id);
         Ok(StorageConfig {
-            group: Some(GroupConfig { start_mode, external_state, ..group }),
-            ..storage_config
+            group: group.map(|group| GroupConfig { start_mode, external_state, ..group }),
+            ..create_storage_config(&config.data_directory, config.auction_byte_budget)
         })
     }
+}
+
+/// Returns `None` for a gateway with one replica.
+pub fn create_group_config(
+    config: &NodeConfig,
+    secret: Secret,
+    network_id: NetworkId,
+) -> anyhow::Result<Option<GroupConfig>> {
+    let Some((index, listen_address)) = config.replica_index.zip(config.replica_listen_address) else {
+        return Ok(None);
+    };
+    let addresses =
+        config.replica_addresses.clone().try_into().ok().context("replica_addresses is invalid")?;
+    Ok(Some(GroupConfig::new(index, listen_address, addresses, secret, network_id)))
 }
