@@ -21,8 +21,8 @@ use vireo_commands::progress::create_progress_bar;
 use vireo_crypto::{PublicKey, Secret, SigningKey, hash};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, ReadError, VerifiedRead};
 use vireo_protocol::{
-    BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, Nullifier,
-    Receipt, Signed, StateKey, StateValue, Stream, Submission,
+    BondChange, BondOperation, CertifiedBlock, Configuration, EncodedSubmission, Event, Header, HeldHeader,
+    Nullifier, Receipt, Signed, StateKey, StateValue, StopReason, Stream, Submission,
     limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
         Cursor, LedgerRequest, LedgerResponse, PublicPage, PublicQuery, Query, ReadCapability,
@@ -98,6 +98,11 @@ impl LedgerReader {
         Self { credential, ..self }
     }
 
+    /// Makes every read fail if the ledger lacks `header`.
+    pub fn require_header(&mut self, header: &Header) {
+        self.client.require_header(HeldHeader::new(header, self.get_configuration().get_network_id()));
+    }
+
     pub fn get_transport_key(&self) -> PublicKey {
         self.endpoint.get_public_key()
     }
@@ -129,7 +134,7 @@ impl LedgerReader {
                 resend_at += CHANGE_RESEND_INTERVAL;
             }
             self.client.request_audit(self.get_time_ms());
-            self.receive_update(deadline.min(resend_at)).await;
+            self.receive_update(deadline.min(resend_at)).await?;
         }
         Ok(self.get_configuration().clone())
     }
@@ -158,7 +163,7 @@ impl LedgerReader {
         self.client.subscribe(Cursor { stream: Stream::Account(account), sequence: 0 });
         self.client.submit(self.get_time_ms(), EncodedSubmission::new(&submission), &mut outbox);
         self.send_messages(outbox);
-        while let Some(update) = self.receive_update(deadline).await {
+        while let Some(update) = self.receive_update(deadline).await? {
             let LedgerUpdate::Receipt { receipt, .. } = update else { continue };
             match *receipt.get_event() {
                 Event::BondChanged { nullifier, change, .. } if nullifier == own_nullifier => {
@@ -185,7 +190,6 @@ impl LedgerReader {
         let mut silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
         let (mut latest, deadline) = (Header::default(), Instant::now() + self.timeout);
         while SETTLEMENT_NODE_COUNT - silent_nodes.len() < SETTLEMENT_QUORUM {
-            self.client.get_stop_reason().map_or(Ok(()), Err)?;
             ensure!(
                 Instant::now() < deadline,
                 "only {} of {SETTLEMENT_NODE_COUNT} settlement nodes answered within {:?}, expected at least \
@@ -193,7 +197,12 @@ impl LedgerReader {
                 SETTLEMENT_NODE_COUNT - silent_nodes.len(),
                 self.timeout
             );
-            silent_nodes.iter().for_each(|node| self.endpoint.send(Envelope::new(*node, &request)));
+            // The answer shows whether a recovery has discarded one of the known changes.
+            let change_request =
+                LedgerRequest::GetChanges { change_count: self.get_configuration().get_change_count() };
+            for request in [&change_request, &request] {
+                silent_nodes.iter().for_each(|node| self.endpoint.send(Envelope::new(*node, request)));
+            }
             let round_end = Instant::now() + HEADER_ROUND;
             while !silent_nodes.is_empty()
                 && let Ok(Some(event)) = timeout_at(round_end, self.events.recv()).await
@@ -227,6 +236,7 @@ impl LedgerReader {
                     _ => {}
                 }
             }
+            self.check_client()?;
         }
         Ok(latest)
     }
@@ -410,7 +420,7 @@ impl LedgerReader {
             let read_id = self.client.read(self.get_time_ms(), query.clone(), &mut outbox);
             self.send_messages(outbox);
             let result = loop {
-                match self.receive_update(deadline).await {
+                match self.receive_update(deadline).await? {
                     Some(LedgerUpdate::Read { request_id, result }) if request_id == read_id => break result,
                     Some(_) => {}
                     None => bail!("no settlement node returned a result within {:?}", self.timeout),
@@ -431,11 +441,16 @@ impl LedgerReader {
         self.endpoint.send_outbox(&mut outbox);
     }
 
+    fn check_client(&self) -> Result<(), StopReason> {
+        self.client.get_stop_reason().map_or(Ok(()), Err)
+    }
+
     /// Returns `None` at `deadline`.
-    async fn receive_update(&mut self, deadline: Instant) -> Option<LedgerUpdate> {
+    async fn receive_update(&mut self, deadline: Instant) -> Result<Option<LedgerUpdate>, StopReason> {
         while self.updates.is_empty() {
+            self.check_client()?;
             if Instant::now() >= deadline {
-                return None;
+                return Ok(None);
             }
             let due_at = self
                 .client
@@ -450,11 +465,11 @@ impl LedgerReader {
                 }
                 Ok(Some(TransportEvent::Disconnected(peer))) => self.client.handle_disconnect(now_ms, &peer),
                 Ok(Some(TransportEvent::Connected(_))) | Err(_) => {}
-                Ok(None) => return None,
+                Ok(None) => return Ok(None),
             }
             self.updates.extend(self.client.advance(now_ms, &mut outbox));
             self.send_messages(outbox);
         }
-        self.updates.pop_front()
+        Ok(self.updates.pop_front())
     }
 }

@@ -1,6 +1,9 @@
 //! The runbook of `docs/operating/recovery.md`, on real processes.
 #![allow(clippy::print_stderr, reason = "it is no part of the product")]
 
+mod http;
+#[path = "committee_recovery/stored_positions.rs"]
+mod stored_positions;
 mod support;
 
 use std::{

@@ -68,7 +68,7 @@ pub struct Slot {
 
 /// Dereferences to the *current* keys. Earlier ones remain available by epoch and by revision.
 ///
-/// A network has one sequence of changes, so any two configurations of it agree as far as both reach. The
+/// Any two configurations of a network agree as far as both reach, unless a recovery has discarded a change. The
 /// serialized form is the genesis file, without the changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "GenesisSpec", into = "GenesisSpec")]
@@ -239,9 +239,16 @@ impl Configuration {
         if earlier_changes.len() == self.changes.len() {
             return self.check_next_change(change);
         }
+        self.copy_first_changes(earlier_changes.len()).check_next_change(change)
+    }
+
+    /// Returns the configuration as it was after `change_count` changes.
+    pub(crate) fn copy_first_changes(&self, change_count: usize) -> Self {
         let mut earlier = Self::from_valid_spec(self.genesis.clone());
-        earlier_changes.iter().try_for_each(|certified| earlier.append_change(certified.clone()))?;
-        earlier.check_next_change(change)
+        for certified in &self.changes[..change_count] {
+            earlier.append_change(certified.clone()).expect("the same changes have applied before");
+        }
+        earlier
     }
 
     /// Verifies and applies the receipt of the next change. Returns false if its number is already known.

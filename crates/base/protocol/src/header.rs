@@ -94,6 +94,8 @@ pub enum QuorumError {
     InvalidSignature,
     #[error("the header at height {0} needs its own signatures, or is no ancestor of the signed header")]
     InvalidDescendants(u64),
+    #[error("a recovery has discarded this header at height {0}")]
+    Discarded(u64),
 }
 
 /// Checks that `signatures` come from exactly `quorum` distinct members, and adds them to `batch`.
@@ -193,6 +195,13 @@ impl CertifiedHeader {
             if actual != epoch.number {
                 return Err(QuorumError::WrongEpoch { expected: epoch.number, actual });
             }
+        }
+        // A discarded block at the height of a recovery has the same epoch as that recovery.
+        let next_base = configuration.list_epochs().get(epoch.number as usize + 1).and_then(|next| next.base);
+        if let Some(base) = next_base.filter(|base| base.height == self.header.height && *base != self.header)
+            && configuration.list_lossy_recoveries().any(|recovery| *recovery.get_header() == base)
+        {
+            return Err(QuorumError::Discarded(base.height));
         }
         let digest = header.compute_digest(network_id);
         add_quorum_signatures(&epoch.settlement_nodes, SETTLEMENT_QUORUM, &digest, &self.signatures, batch)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ChangeAction, Event, LedgerFork, RULES_VERSION};
+use crate::{ChangeAction, DiscardedHistory, Event, LedgerFork, RULES_VERSION};
 
 /// Ordered by `max_rules_version` first, so the minimum of several releases supports only what all of them do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -69,6 +69,8 @@ impl Event {
 pub enum StopReason {
     #[error(transparent)]
     Fork(LedgerFork),
+    #[error(transparent)]
+    Discarded(DiscardedHistory),
     #[error(transparent)]
     UnsupportedRules(UnsupportedRules),
 }

@@ -16,12 +16,23 @@ pub const CHANGES_FILE: &str = "changes.json";
 pub struct ChangeReceipt(pub Arc<Receipt>);
 
 impl ChangeReceipt {
-    /// Verifies the `changes` of the file `path` that `configuration` lacks, and applies them.
+    /// Verifies the `changes` of the file `path` that `configuration` lacks, and applies them. The others must equal its own.
     pub fn apply_all(
         changes: Vec<Self>,
         path: &Path,
         configuration: &mut Arc<Configuration>,
     ) -> Result<(), FileError> {
+        let mut signed_changes = changes.iter().filter_map(|change| change.0.get_event().find_change());
+        if let Some(rival) = signed_changes.find_map(|signed| configuration.find_rival_change(&signed.change))
+        {
+            let reason = format!(
+                "ledger_fork: its change {} differs from the one at height {} that is already known, as from the \
+                 {CHANGES_FILE} beside the genesis file, so a recovery has discarded one of them; see docs/operating/recovery.md",
+                rival.get_change().number,
+                rival.get_header().height
+            );
+            return Err(FileError::Invalid { path: path.to_owned(), reason });
+        }
         let result =
             configuration.apply_receipts(changes.into_iter().map(|change| change.0), &mut rand::rng());
         result

@@ -11,7 +11,7 @@ use serde_json::json;
 use vireo_audit::{ArchiveWriter, HistoryBlock, ProofGaps};
 use vireo_commands::progress::create_progress_bar;
 use vireo_crypto::{PublicKey, SigningKey};
-use vireo_protocol::limits::SETTLEMENT_NODE_COUNT;
+use vireo_protocol::{StopReason, limits::SETTLEMENT_NODE_COUNT};
 use vireo_settlement::HistoryStatus;
 
 use super::{
@@ -95,18 +95,19 @@ impl Archiver {
     /// The acknowledgement follows the sync, since the nodes then delete the other copies.
     fn commit_blocks(&mut self) -> Result<()> {
         self.archive.sync()?;
-        if self.public_key.is_some() {
-            self.source.client.acknowledge_height(self.archive.get_height());
+        if let Some(header) = self.public_key.and(self.archive.get_last_header()) {
+            self.source.client.acknowledge_header(header);
         }
         self.committed_at = Instant::now();
         Ok(())
     }
 
-    /// Returns only if the archive cannot be written.
+    /// Returns only if the archive cannot be written, or the ledger cannot be followed any further.
     fn follow_ledger(&mut self) -> Result<()> {
         loop {
             match self.fetch_next_block() {
                 Ok(block) => self.append_block(&block)?,
+                Err(error) if error.is::<StopReason>() => return self.commit_blocks().and(Err(error)),
                 Err(error) => {
                     vireo_commands::print_diagnostic!("warning: {error:#}");
                     self.commit_blocks()?;
@@ -160,6 +161,9 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
         gaps: ProofGaps::default(),
         committed_at: Instant::now(),
     };
+    if let Some(header) = archiver.archive.get_last_header() {
+        archiver.source.require_header(header);
+    }
     if follow {
         archiver.warn_of_unknown_key()?;
         vireo_commands::print_diagnostic!("Archiving to {} from height {first_height}.", output.display());

@@ -65,6 +65,11 @@ impl HistorySource {
         Ok(Self { ledger, client, latest_height: 0, blocks, proofs, runtime })
     }
 
+    /// Makes every read fail if the ledger lacks `header`.
+    pub fn require_header(&mut self, header: &Header) {
+        self.ledger.require_header(header);
+    }
+
     pub fn read_latest_height(&mut self) -> Result<u64> {
         self.latest_height = self.runtime.block_on(self.ledger.read_latest_header())?.height;
         Ok(self.latest_height)

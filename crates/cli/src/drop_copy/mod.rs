@@ -15,13 +15,13 @@ use vireo_decision::drop_copy::{CAPABILITY_LIFETIME_MS, MAX_TRADES_PER_REQUEST, 
 use vireo_ledger_client::ReadError;
 use vireo_market::{Date, Market};
 use vireo_protocol::{
-    Header, VenueId,
+    Header, Lineage, VenueId,
     rpc::{PublicPage, PublicQuery, Selection},
 };
 use vireo_runtime::write_private_file;
 
 use self::{
-    outcomes::{FeedCursor, FinalTrade, OutcomeScanner},
+    outcomes::{FeedCursor, FinalTrade, OutcomeScanner, StoredCursor},
     rows::{ReportedTrade, check_terms, create_trade_table},
     terms::TermsReader,
 };
@@ -73,7 +73,7 @@ pub struct FeedArguments {
     source: SourceArguments,
     /// Continue after the trade that has this cursor
     #[arg(long, value_name = "CURSOR")]
-    after: Option<FeedCursor>,
+    after: Option<StoredCursor>,
     /// Start with the trades of this date [default: the start of the ledger]
     #[arg(long, value_name = "DATE", conflicts_with = "after")]
     from_date: Option<Date>,
@@ -113,6 +113,8 @@ impl TradeSource {
             (arguments.network.load_network()?, read_signing_key(&arguments.key_file)?);
         let (market, mut ledger) = (network.load_market()?, network.connect_to_ledger().await?);
         let start_header = ledger.read_latest_header().await?;
+        // The cursor is checked against this header's history, so no later read may come from another.
+        ledger.require_header(&start_header);
         if ledger.get_configuration().get_venue(arguments.venue).is_none() {
             return Err(InvalidArgument::new(
                 "--venue",
@@ -262,9 +264,11 @@ pub async fn run_command(command: DropCopyCommand) -> Result<()> {
 
 async fn print_feed(FeedArguments { source, after, from_date, follow }: FeedArguments) -> Result<()> {
     let mut source = TradeSource::connect(source).await?;
-    let start = match from_date {
-        Some(date) => source.find_start_of_day("--from-date", date).await?,
-        None => after.unwrap_or(FeedCursor::from_height(1)),
+    let start = match (from_date, after) {
+        (Some(date), _) => source.find_start_of_day("--from-date", date).await?,
+        (None, Some(cursor)) => (cursor.resolve_position(&Lineage::new(source.ledger.get_configuration())))
+            .map_err(|error| InvalidArgument::new("--after", error.to_string()))?,
+        (None, None) => FeedCursor::from_height(1),
     };
     let mut scanner = OutcomeScanner::new(start, u64::MAX);
     // The feed has no gap after its first trade, even if the clocks step back.
@@ -274,10 +278,13 @@ async fn print_feed(FeedArguments { source, after, from_date, follow }: FeedArgu
         has_started
     };
     while follow || scanner.next_height <= source.start_header.height {
-        for trade in source.read_trades(&mut scanner, &mut is_selected).await? {
+        let trades = source.read_trades(&mut scanner, &mut is_selected).await?;
+        let history = Lineage::new(source.ledger.get_configuration()).current;
+        for trade in trades {
             let table =
                 create_trade_table(&source.market, source.arguments.venue, std::slice::from_ref(&trade));
-            let line = json!({ "cursor": trade.0.cursor.to_string(), "lines": table.into_json_rows() });
+            let line =
+                json!({ "cursor": history.format_cursor(trade.0.cursor), "lines": table.into_json_rows() });
             if crate::output::write_stream(|output| writeln!(output, "{line}"))?.is_break() {
                 return Ok(());
             }

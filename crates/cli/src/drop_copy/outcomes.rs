@@ -8,7 +8,7 @@ use std::{
 
 use vireo_crypto::Digest;
 use vireo_protocol::{
-    Header, Mode, Nullifier,
+    Header, HistoryId, Lineage, Mode, Nullifier, PositionError,
     rpc::{EventKind, PublicPage},
 };
 
@@ -25,6 +25,35 @@ impl FeedCursor {
     /// Precedes every trade that the ledger accepts from `first_height` on.
     pub fn from_height(first_height: u64) -> Self {
         Self { first_height, position: (0, 0) }
+    }
+}
+
+/// A [`FeedCursor`] as a reader stores it.
+#[derive(Clone, Copy)]
+pub struct StoredCursor {
+    cursor: FeedCursor,
+    /// An earlier release's cursor has none.
+    history: Option<HistoryId>,
+}
+
+impl StoredCursor {
+    /// Fails if a recovery has discarded the cursor's trade.
+    pub fn resolve_position(self, lineage: &Lineage) -> Result<FeedCursor, PositionError> {
+        match lineage.find_shared_height(self.history)? {
+            Some(shared_height) if shared_height < self.cursor.position.0 => {
+                Err(PositionError::Discarded { shared_height })
+            }
+            _ => Ok(self.cursor),
+        }
+    }
+}
+
+impl FromStr for StoredCursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (position, history) = HistoryId::split_cursor(text);
+        Ok(Self { cursor: position.parse()?, history })
     }
 }
 

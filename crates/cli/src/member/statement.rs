@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use vireo_gateway::api::{MAX_NULLIFIERS_PER_CALL, MIN_SNAPSHOT_INTERVAL, WalletSnapshot};
 use vireo_market::{Date, Market};
-use vireo_protocol::{ChangeAction, Stream};
+use vireo_protocol::{ChangeAction, Header, Lineage, Stream};
 use vireo_reports::{
     BlockTime, Checkpoint, DateSearch, OrderIds, Statement, StatementBuilder, StatementError, Viewer,
     create_balance_table, format_time, get_account_name, write_statement_files,
@@ -15,6 +15,7 @@ use vireo_reports::{
 use super::{order_file::read_order_ids, retry_call};
 use crate::{
     connection::{NetworkFiles, ViewerArguments},
+    ledger::LedgerReader,
     output::{InvalidArgument, OutputFormat, print_json, print_text},
 };
 
@@ -124,21 +125,25 @@ pub async fn read_statement(
     viewer: &Viewer,
     period: &Period,
 ) -> Result<Statement> {
-    let (builder, is_market_behind) = read_period(network, market, viewer, period).await?;
+    let (builder, _, is_market_behind) = read_period(network, market, viewer, period).await?;
     finish_statement(builder, market, is_market_behind)
 }
 
-/// Downloads, verifies and applies the account's receipts. Also returns whether `market` lacks an update up to the closing height.
+/// Downloads, verifies and applies the account's receipts. Also returns the closing header, and whether `market` lacks an
+/// update up to it.
 async fn read_period<'a>(
     network: &NetworkFiles,
     market: &'a Market,
     viewer: &'a Viewer,
     period: &Period,
-) -> Result<(StatementBuilder<'a>, bool)> {
+) -> Result<(StatementBuilder<'a>, Header, bool)> {
     let read_checkpoint = |path| Checkpoint::read_file(path, network.configuration.get_network_id());
     let checkpoint = period.after_checkpoint.as_deref().map(read_checkpoint).transpose()?;
     let mut ledger = network.connect_as_viewer(viewer).await?;
     let latest = ledger.read_latest_header().await?;
+    if let Some(checkpoint) = &checkpoint {
+        check_checkpoint(&mut ledger, checkpoint, &latest).await?;
+    }
     let check_height = |name, height, max_height, bound| match height > max_height {
         true => Err(InvalidArgument::new(name, format!("height {height} is above {bound}, {max_height}"))),
         false => Ok(()),
@@ -167,22 +172,24 @@ async fn read_period<'a>(
         }
         None => check_height("--after-height", opening_height, closing_height, "the closing height")?,
     }
-    let mut read_wall_time_ms = async |height| match height == latest.height {
-        true => anyhow::Ok(latest.wall_time_ms),
-        false => Ok(ledger.read_header(height).await?.wall_time_ms),
+    let mut read_header = async |height| match height == latest.height {
+        true => Ok(latest),
+        false => ledger.read_header(height).await,
     };
-    let closing =
-        BlockTime { height: closing_height, wall_time_ms: read_wall_time_ms(closing_height).await? };
+    let closing_header = read_header(closing_height).await?;
+    let closing = BlockTime { height: closing_height, wall_time_ms: closing_header.wall_time_ms };
     // Genesis has no time of its own, so a statement that starts there has that of the first block.
-    let opening =
-        BlockTime { height: opening_height, wall_time_ms: read_wall_time_ms(opening_height.max(1)).await? };
+    let opening = BlockTime {
+        height: opening_height,
+        wall_time_ms: read_header(opening_height.max(1)).await?.wall_time_ms,
+    };
     let mut builder = StatementBuilder::new(viewer, market, opening, closing)?;
     if let Some(checkpoint) = checkpoint {
         builder = builder.with_checkpoint(checkpoint)?;
     } else if opening_height > 0
         && !period.is_balance_only
         && ledger.read_record_count(Stream::Account(viewer.account), 0).await? >= MIN_SNAPSHOT_INTERVAL
-        && let Some(snapshot) = read_wallet_snapshot(network, market, viewer, opening_height).await
+        && let Some(snapshot) = read_wallet_snapshot(network, market, viewer, opening).await
     {
         builder = builder.with_wallet(snapshot.wallet, snapshot.first_sequence);
     }
@@ -198,21 +205,45 @@ async fn read_period<'a>(
         certified.get_header().height <= closing_height
             && matches!(certified.get_change().action, ChangeAction::ChangeMarket { .. })
     });
-    Ok((builder, updates.count() > market.history.updates.len()))
+    Ok((builder, closing_header, updates.count() > market.history.updates.len()))
 }
 
-/// Returns `None` unless this directory has the member's API key, and its gateway has a snapshot and answers.
+/// Fails unless the ledger, whose last header is `latest`, has the closing block of `checkpoint`.
+async fn check_checkpoint(ledger: &mut LedgerReader, checkpoint: &Checkpoint, latest: &Header) -> Result<()> {
+    let (height, configuration) = (checkpoint.get_block().height, ledger.get_configuration().clone());
+    if height <= latest.height
+        && checkpoint.is_at_header(&ledger.read_header(height).await?, configuration.get_network_id())
+    {
+        return Ok(());
+    }
+    let cause = match Lineage::new(&configuration).find_shared_height(None)? {
+        Some(shared_height) if shared_height < height => {
+            format!("a recovery has discarded the blocks above height {shared_height}")
+        }
+        _ => format!("the ledger's height is {}", latest.height),
+    };
+    let reason = format!(
+        "the ledger lacks its closing block at height {height}: {cause}. Use an earlier checkpoint, or --after-height"
+    );
+    Err(InvalidArgument::new("--after-checkpoint", reason).into())
+}
+
+/// Returns `None` unless this directory has the member's API key, and its gateway answers, has the `opening` block and has a
+/// snapshot.
 async fn read_wallet_snapshot(
     network: &NetworkFiles,
     market: &Market,
     viewer: &Viewer,
-    max_height: u64,
+    opening: BlockTime,
 ) -> Option<WalletSnapshot> {
     let member = &market.get_member_by_account(&viewer.account)?.id;
     let client = network.connect_as_member(member).await.ok()?.with_call_timeout(GATEWAY_TIMEOUT);
     let read_snapshot = async {
-        client.get_stream_head(member.clone(), max_height).await?;
-        client.read_wallet_snapshot(member.clone(), max_height).await
+        client.get_stream_head(member.clone(), opening.height).await?;
+        // The gateway reads this from a ledger that has its own latest header.
+        let (wall_time_ms, _) = client.get_block_times_ms(opening.height).await?;
+        ensure!(wall_time_ms == opening.wall_time_ms, "it has another block at height {}", opening.height);
+        Ok(client.read_wallet_snapshot(member.clone(), opening.height).await?)
     };
     read_snapshot.await.unwrap_or_else(|error| {
         vireo_commands::print_diagnostic!(
@@ -272,14 +303,15 @@ pub async fn write_statement(arguments: StatementArguments) -> Result<()> {
     }
     let network = report.account.network.load_network()?;
     let (market, viewer) = (network.load_market()?, report.account.load_viewer(&network)?);
-    let (builder, is_market_behind) = read_period(&network, &market, &viewer, &report.period).await?;
+    let (builder, closing_header, is_market_behind) =
+        read_period(&network, &market, &viewer, &report.period).await?;
     let checkpoint = arguments.save_checkpoint.as_ref().map(|path| (path, builder.create_checkpoint()));
     let statement = finish_statement(builder, &market, is_market_behind)?;
     let order_ids = report.order_sources.load_order_ids(&network, &market, &viewer, &statement).await?;
     let file_count =
         write_statement_files(&statement, &market, &order_ids, arguments.confirmations, output_directory)?;
     if let Some((path, checkpoint)) = checkpoint {
-        checkpoint.write_file(path, network.configuration.get_network_id())?;
+        checkpoint.write_file(path, &closing_header, network.configuration.get_network_id())?;
     }
 
     let (account, balances) =

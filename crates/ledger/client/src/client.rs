@@ -8,7 +8,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use vireo_crypto::{Digest, PublicKey, Secret};
 use vireo_protocol::{
-    CertifiedHeader, ChangeError, Configuration, EncodedSubmission, Header, HeaderId, Receipt, StopReason,
+    CertifiedHeader, ChangeError, Configuration, EncodedSubmission, Header, HeldHeader, Receipt, StopReason,
     Stream,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
     rpc::{
@@ -25,6 +25,7 @@ use crate::{
     confirmations::Confirmations,
     nodes::NodeSelector,
     quorum_read::QuorumRead,
+    stall_check::StallCheck,
     submissions::Submissions,
     subscription::Subscription,
     verifier::{ResponseError, Verifier},
@@ -150,6 +151,7 @@ pub struct LedgerClient {
     confirmations: Confirmations<(SentRequest, ReadResult)>,
     /// The node to ask for changes at the next [`LedgerClient::advance`].
     change_source: Option<PublicKey>,
+    stall_check: StallCheck,
     /// Whether the driver has yet to receive the configuration, with its addresses.
     is_configuration_new: bool,
     options: ClientOptions,
@@ -177,6 +179,7 @@ impl LedgerClient {
     pub fn new(configuration: Arc<Configuration>, seed: &Secret, options: ClientOptions) -> Self {
         let mut rng = ChaCha12Rng::from_seed(*seed.derive_secret("vireo/ledger-client", &()).expose_bytes());
         let mut client = Self {
+            stall_check: StallCheck::new(options.audit_interval_ms, configuration.get_change_count() > 0),
             verifier: Verifier::new(configuration, ChaCha12Rng::from_rng(&mut rng)),
             // A random first id keeps a response to an earlier process from matching a request of this one.
             next_id: u64::from(rand::RngExt::random::<u32>(&mut rng)) << 31,
@@ -217,13 +220,15 @@ impl LedgerClient {
     }
 
     /// Reads only from a chain that has `header`, which an earlier process has verified.
-    pub fn require_header(&mut self, header: HeaderId) {
+    pub fn require_header(&mut self, header: HeldHeader) {
         self.verifier.hold_header(header);
+        self.check_held_header();
     }
 
     /// Makes later reads no older than `header`, which an earlier process has verified under this configuration.
     pub fn restore_header(&mut self, header: Header) {
         self.verifier.record_header(0, header);
+        self.check_held_header();
     }
 
     /// Adds the rights of a capability for the client's transport key. That key's own rights need none.
@@ -309,6 +314,11 @@ impl LedgerClient {
     /// Returns the highest header that the client has verified.
     pub fn get_header(&self) -> Option<&Header> {
         self.verifier.get_latest().map(|(header, _)| header)
+    }
+
+    /// Returns the highest header that this process or an earlier one has verified.
+    pub fn get_held_header(&self) -> Option<HeldHeader> {
+        self.verifier.held_header
     }
 
     /// Makes later reads no older than the header of `other`, which is a client of the same network.
@@ -420,11 +430,12 @@ impl LedgerClient {
         if std::mem::take(&mut self.is_configuration_new) {
             outbox.configuration = Some(self.verifier.configuration.clone());
         }
+        let request = LedgerRequest::GetChanges { change_count: self.get_configuration().get_change_count() };
         if let Some(node) = self.change_source.take() {
-            self.requests.send(
-                node,
-                &LedgerRequest::GetChanges { change_count: self.verifier.configuration.get_change_count() },
-            );
+            self.requests.send(node, &request);
+        }
+        if self.stall_check.advance(now_ms, self.verifier.get_height()) {
+            self.requests.broadcast(self.verifier.configuration.settlement_nodes, &request);
         }
         let expired_digests = self
             .submissions
@@ -478,6 +489,7 @@ impl LedgerClient {
             .map(|task| task.due_ms)
             .chain(self.submissions.get_next_deadline_ms())
             .chain(quorum_read_ms)
+            .chain([self.stall_check.due_ms])
             .min()
     }
 
@@ -491,6 +503,10 @@ impl LedgerClient {
     ) -> Option<LedgerUpdate> {
         let previous_count = self.verifier.configuration.get_change_count();
         let node = self.verifier.configuration.settlement_nodes[node_index];
+        if let Err(discarded) = self.verifier.check_recoveries(&receipts) {
+            self.stop_reason = Some(StopReason::Discarded(discarded));
+            return None;
+        }
         match self.verifier.apply_changes(receipts) {
             Ok(_) => {}
             Err(ChangeError::UnsupportedRules(rules)) => {
@@ -501,8 +517,10 @@ impl LedgerClient {
                 self.nodes.record_failure(now_ms, node_index);
             }
         }
+        self.check_held_header();
         let change_count = self.verifier.configuration.get_change_count();
-        (change_count > previous_count).then(|| {
+        let is_discarded = matches!(self.stop_reason, Some(StopReason::Discarded(_)));
+        (change_count > previous_count && !is_discarded).then(|| {
             self.is_configuration_new = true;
             (0..SETTLEMENT_NODE_COUNT).for_each(|node_index| self.capabilities.reset_node(node_index));
             if let Some(quorum_read) = &mut self.quorum_read {
@@ -511,6 +529,12 @@ impl LedgerClient {
             self.change_source = (node_change_count > change_count).then_some(node);
             LedgerUpdate::Configuration(self.verifier.configuration.clone())
         })
+    }
+
+    fn check_held_header(&mut self) {
+        if let Err(discarded) = self.verifier.check_held_header() {
+            self.stop_reason.get_or_insert(StopReason::Discarded(discarded));
+        }
     }
 
     fn compute_read_timeout_ms(&self, purpose: Purpose) -> u64 {

@@ -4,7 +4,7 @@
 //! verifies every certificate, has six nodes agree on whatever comes without a proof, never accepts state older than
 //! a header that it holds, and regularly asks another node for record counts, which exposes a node that lags or omits
 //! records. Each read names the highest header that it holds, and a node of another history answers with the proof of
-//! the fork, which ends the process.
+//! the fork, which ends the process. So does a certified change that contradicts that header, or one of its changes.
 
 mod backlog;
 mod capabilities;
@@ -12,6 +12,7 @@ mod client;
 mod confirmations;
 mod nodes;
 mod quorum_read;
+mod stall_check;
 mod submissions;
 mod subscription;
 mod verifier;

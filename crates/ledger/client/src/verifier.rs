@@ -8,8 +8,8 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use rayon::prelude::*;
 use vireo_protocol::{
-    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, Header, HeaderId, LedgerFork, QuorumError,
-    Receipt, ReceiptError, Stream, compute_record_digests,
+    CertifiedBlock, CertifiedHeader, ChangeError, Configuration, DiscardedHistory, Header, HeaderId,
+    HeldHeader, LedgerFork, QuorumError, Receipt, ReceiptError, Stream, compute_record_digests,
     limits::MAX_CHANGES_PER_RESPONSE,
     rpc::{BlockRecords, Cursor, Query, ReadResult, StateValues},
 };
@@ -49,7 +49,7 @@ pub(crate) struct Verifier {
     /// The highest verified header, and the local time at which it arrived.
     latest: Option<(Header, u64)>,
     /// The highest header that this process or an earlier one has verified.
-    held_header: Option<HeaderId>,
+    pub held_header: Option<HeldHeader>,
 }
 
 impl Verifier {
@@ -66,13 +66,23 @@ impl Verifier {
     }
 
     pub fn get_held_header(&self) -> Option<HeaderId> {
-        self.held_header
+        self.held_header.map(|held| held.id)
     }
 
-    pub fn hold_header(&mut self, header: HeaderId) {
-        if self.held_header.is_none_or(|held| held.height < header.height) {
+    pub fn hold_header(&mut self, header: HeldHeader) {
+        if self.held_header.is_none_or(|held| held.id.height < header.id.height) {
             self.held_header = Some(header);
         }
+    }
+
+    /// Fails if a known change contradicts the held header.
+    pub fn check_held_header(&self) -> Result<(), DiscardedHistory> {
+        self.held_header.map_or(Ok(()), |held| self.configuration.check_held_header(held))
+    }
+
+    /// Fails if one of `receipts` proves that a known change is discarded.
+    pub fn check_recoveries(&mut self, receipts: &[Arc<Receipt>]) -> Result<(), DiscardedHistory> {
+        self.configuration.check_recoveries(receipts, &mut self.rng)
     }
 
     /// Checks that `certificate` is valid, and is for another header than `held` at the same height.
@@ -232,7 +242,7 @@ impl Verifier {
     pub fn record_header(&mut self, now_ms: u64, header: Header) {
         if header.height > self.get_height() {
             self.latest = Some((header, now_ms));
-            self.hold_header(header.compute_id(self.configuration.get_network_id()));
+            self.hold_header(HeldHeader::new(&header, self.configuration.get_network_id()));
         }
     }
 }

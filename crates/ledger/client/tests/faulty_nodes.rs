@@ -10,8 +10,8 @@ use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, SubmissionO
 use vireo_mock_settlement::{MemoryCommittee, MemoryNode};
 use vireo_protocol::{
     BondBalance, CertifiedBlock, CertifiedHeader, ChangeAction, EncodedSubmission, Event, Header, HeaderId,
-    LedgerFork, NodeAddress, Parameters, RULES_VERSION, Receipt, Record, Rules, StateKey, StateValue,
-    StopReason, Stream, Submission, UnsupportedRules, build_record_tree,
+    HeldHeader, LedgerFork, NodeAddress, Parameters, RULES_VERSION, Receipt, Record, Rules, StateKey,
+    StateValue, StopReason, Stream, Submission, UnsupportedRules, build_record_tree,
     limits::{SETTLEMENT_FAULT_BOUND, SETTLEMENT_NODE_COUNT},
     rpc::{
         Cursor, InvalidReason, LedgerRequest, LedgerResponse, Query, ReadRequest, ReadResult, SubmitStatus,
@@ -351,7 +351,7 @@ fn report_a_fork_only_for_a_valid_certificate_of_another_header_at_the_held_heig
             &Secret::from_bytes([1; 32]),
             ClientOptions::for_gateway(),
         );
-        client.require_header(held);
+        client.require_header(HeldHeader { id: held, change_count: 0 });
         let response = LedgerResponse::Read { request_id: 0, result: ReadResult::Fork(certificate.clone()) };
         client.handle_response(0, &configuration.settlement_nodes[0], response);
         let mut outbox = Outbox::default();

@@ -6,7 +6,7 @@ use std::{collections::HashMap, ops::Range};
 
 use serde::Serialize;
 use vireo_protocol::{
-    Nullifier, Parameters, VenueId,
+    HeldHeader, Nullifier, Parameters, VenueId,
     rpc::{EventKind, PublicPage},
 };
 
@@ -32,6 +32,8 @@ pub(crate) struct Disputes {
     record_counts: HashMap<VenueId, u64>,
     /// For each venue, a range of sequences that includes every skipped record.
     backfills: HashMap<VenueId, Range<u64>>,
+    /// Names the history from which all of this was read.
+    pub held_header: Option<HeldHeader>,
 }
 
 fn get_position(summary: &RecordSummary) -> (u64, u32) {

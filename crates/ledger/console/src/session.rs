@@ -99,7 +99,8 @@ impl Session {
         let (endpoint, events) =
             Endpoint::start(EndpointConfig { addresses: addresses.clone(), ..config }).await?;
         endpoint.add_changed_peers(&configuration);
-        let client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
+        let mut client = LedgerClient::new(configuration.clone(), &secret, CLIENT_OPTIONS);
+        disputes.lock().held_header.into_iter().for_each(|header| client.require_header(header));
         let (session, read_receiver) = Self::new(configuration, addresses, disputes);
         let result = session.clone();
         tokio::spawn(async move {
@@ -229,6 +230,12 @@ impl Session {
                 () = sleep_until(due_at.unwrap_or(started_at)), if due_at.is_some() => {}
             }
             updates.extend(client.advance(get_time_ms(), &mut outbox));
+            if let Some(reason) = client.get_stop_reason() {
+                tracing::error!("{reason}");
+                *self.disputes.lock() = Disputes::default();
+                return;
+            }
+            self.disputes.lock().held_header = client.get_held_header();
             self.state.lock().head = client.get_header().copied();
             self.state.lock().block_age.record_head(get_time_ms(), client.get_header().copied());
             for update in updates {

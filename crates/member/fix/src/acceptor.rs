@@ -154,7 +154,7 @@ impl Acceptor {
     }
 
     /// Continues under a later market and later users, and opens a session for each newly hosted member.
-    pub fn set_directory(&mut self, time: Time, Directory { market, credentials }: Directory) {
+    pub fn set_directory(&mut self, time: Time, Directory { market, credentials, .. }: Directory) {
         self.context.time = time;
         if !Arc::ptr_eq(&market, &self.context.market) {
             self.context.instruments = Instruments::new(&market);

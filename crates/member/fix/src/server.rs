@@ -41,7 +41,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
         session,
         ..
     } = front_end;
-    let Directory { market, credentials } = directory.borrow_and_update().clone();
+    let Directory { market, credentials, .. } = directory.borrow_and_update().clone();
     let config = AcceptorConfig {
         network_id: *configuration.get_network_id(),
         market,

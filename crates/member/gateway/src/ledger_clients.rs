@@ -91,8 +91,12 @@ impl LedgerClients {
         self.held_complete = None;
     }
 
-    pub fn require_header(&mut self, header: vireo_protocol::HeaderId) {
+    pub fn require_header(&mut self, header: vireo_protocol::HeldHeader) {
         self.members.require_header(header);
+    }
+
+    pub fn get_held_header(&self) -> Option<vireo_protocol::HeldHeader> {
+        self.members.get_held_header()
     }
 
     pub fn restore_header(&mut self, header: Header) {

@@ -45,6 +45,9 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealer
         // The changes from which the rows follow are then in an entry before the put.
         context.log.append_urgent_change(LogRecord::BatchStarted(context.history.recent.batch_number));
     }
+    if let Some(header) = context.ledger.get_header() {
+        context.log.append_header(context.now_ms, header, &mut context.effects);
+    }
     context.log.advance(context.now_ms, context.cpu_pressure, &mut context.effects);
     if let Some(rows) = batch {
         let on_stored = Completion(Completed::BatchStored);
@@ -53,6 +56,9 @@ pub(crate) fn flush_log(context: &mut Context, orders: &Orders, dealers: &Dealer
     if context.log.is_checkpoint_due() && context.history.is_ready_for_checkpoint() {
         let checkpoint = create_checkpoint(context, orders, dealers, watcher);
         context.log.start_checkpoint(checkpoint, &mut context.effects);
+        if let Some(header) = context.ledger.get_held_header() {
+            context.log.append_urgent_change(LogRecord::HeaderHeld(header));
+        }
         let trades = watcher.missing_notices.list_unsynced_trades();
         if !trades.is_empty() {
             context.log.append_urgent_change(LogRecord::NoticesUnsynced(trades));
@@ -265,6 +271,7 @@ pub(crate) fn recover_state(
             LogRecord::AttemptDrafted(nullifier, draft) => orders.restore_draft(&nullifier, draft),
             LogRecord::RunAdvanced(run) => context.run = run,
             LogRecord::User(record) => context.restore_user_record(record),
+            LogRecord::HeaderHeld(header) => context.ledger.require_header(header),
             LogRecord::Restored => orders.refuse_open_orders(),
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),

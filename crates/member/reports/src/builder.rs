@@ -125,7 +125,7 @@ impl<'a> StatementBuilder<'a> {
 
     /// Starts a new builder from `checkpoint`, whose block must not be above the opening height.
     pub fn with_checkpoint(self, checkpoint: Checkpoint) -> Result<Self, StatementError> {
-        let Checkpoint { account, block, wallet, pending_claims } = checkpoint;
+        let Checkpoint { account, block, wallet, pending_claims, .. } = checkpoint;
         if account != self.viewer.account {
             return Err(StatementError::WrongCheckpoint { expected: self.viewer.account, actual: account });
         }
@@ -176,7 +176,13 @@ impl<'a> StatementBuilder<'a> {
     /// Every receipt up to the closing height must have been applied.
     pub fn create_checkpoint(&self) -> Checkpoint {
         let (wallet, pending_claims) = (self.wallet.clone(), self.pending_claims.clone());
-        Checkpoint { account: self.viewer.account, block: self.closing, wallet, pending_claims }
+        Checkpoint {
+            account: self.viewer.account,
+            block: self.closing,
+            wallet,
+            pending_claims,
+            header_digest: None,
+        }
     }
 
     /// Applies the next verified receipts of the account's stream, from [`Self::get_next_sequence`] on.

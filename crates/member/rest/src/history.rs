@@ -33,6 +33,11 @@ pub(crate) async fn read_receipts(caller: &Caller, sequences: &mut Range<u64>) -
 /// Returns the height of the caller's latest receipt, if it has one.
 pub(crate) async fn find_latest_receipt_height(caller: &Caller) -> Result<Option<u64>> {
     let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
+    find_last_receipt_height(caller, event_count).await
+}
+
+/// Returns the height of the last receipt among the caller's first `event_count` events, if there is one.
+pub(crate) async fn find_last_receipt_height(caller: &Caller, event_count: u64) -> Result<Option<u64>> {
     for sequence in (0..event_count).rev() {
         if let Some(receipt) = read_receipts(caller, &mut (sequence..event_count)).await?.last() {
             return Ok(Some(receipt.get_header().height));

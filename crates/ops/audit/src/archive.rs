@@ -136,6 +136,10 @@ impl ArchiveWriter {
         })
     }
 
+    pub fn get_last_header(&self) -> Option<&Header> {
+        self.last_header.as_ref()
+    }
+
     /// Returns the last height that was appended, or 0.
     pub fn get_height(&self) -> u64 {
         self.last_header.map_or(0, |header| header.height)

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, Lineage};
 use vireo_runtime::{NodeConfig, NodeContext, read_key_file, run_node_with_services};
 
 /// What a front end needs to run inside the issuer's process.
@@ -29,6 +29,7 @@ pub struct IssuerFrontEnd {
     /// Has the operator's rights.
     pub client: IssuerClient,
     pub market: watch::Receiver<Arc<Market>>,
+    pub lineage: watch::Receiver<Lineage>,
 }
 
 /// Fails unless `account` is an issuer's, and no change has given `node_key` to another issuer.
@@ -55,6 +56,7 @@ pub fn run_issuer_node(
     // Its secret is discarded, so no socket can present it.
     let front_end_key = SigningKey::generate(&mut rand::rng()).get_public_key();
     let (market_sender, market_receiver) = watch::channel(market.clone());
+    let (lineage_sender, lineage) = watch::channel(Lineage::default());
     let create_core = |NodeContext { secret, signing_key, configuration, seed, entries, .. }| {
         let account_secret = config.account_key_file.as_ref().map(read_key_file).transpose()?;
         let first_secret = account_secret.as_ref().unwrap_or(&secret);
@@ -69,7 +71,7 @@ pub fn run_issuer_node(
             core = core.with_node_key(signing_key.clone());
         }
         let follower = MarketFollower::new(
-            core.with_operator(front_end_key),
+            core.with_operator(front_end_key).with_lineage(lineage_sender),
             market,
             store,
             signing_key.get_public_key(),
@@ -79,6 +81,6 @@ pub fn run_issuer_node(
     };
     run_node_with_services(config, [operator], create_core, async |endpoint| {
         let client = IssuerClient::start_local(endpoint.connect_local_peer(front_end_key).await);
-        serve_front_end(IssuerFrontEnd { client, market: market_receiver }).await
+        serve_front_end(IssuerFrontEnd { client, market: market_receiver, lineage }).await
     })
 }

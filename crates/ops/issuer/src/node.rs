@@ -16,12 +16,13 @@
 use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
+use tokio::sync::watch;
 use vireo_crypto::{PublicKey, Secret, Signature, SigningKey};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate};
 use vireo_market::{Distribution, MAX_AMOUNT, Market};
 use vireo_market_sync::MarketCore;
 use vireo_protocol::{
-    BondChange, Configuration, EncodedSubmission, Event, Header, Nullifier, PaymentAuthorization,
+    BondChange, Configuration, EncodedSubmission, Event, Header, Lineage, Nullifier, PaymentAuthorization,
     PaymentKind, Receipt, Stream, check_count,
     rpc::{Cursor, ReadCapability},
     wire::{Channel, Envelope},
@@ -71,6 +72,8 @@ pub struct IssuerCore {
     refund_coupon_version: Option<(u64, usize)>,
     /// The refund coupons that other issuers pay.
     refund_claims: RefundClaims,
+    /// It changes before the book has any movement of a new history.
+    lineage: watch::Sender<Lineage>,
 }
 
 impl IssuerCore {
@@ -86,6 +89,7 @@ impl IssuerCore {
         let mut ledger = LedgerClient::new(configuration.clone(), seed, ClientOptions::for_gateway());
         ledger.subscribe(Cursor { stream: Stream::Account(keys.get_account()), sequence: 0 });
         ledger.subscribe_to_changes();
+        let lineage = watch::Sender::new(Lineage::new(&configuration));
         let signer = Signer { keys, configuration, market };
         Ok(Self {
             released_log: ReleasedLog::decode(&signer, entries)?,
@@ -102,6 +106,7 @@ impl IssuerCore {
             held_updates: Vec::new(),
             refund_coupon_version: None,
             refund_claims: RefundClaims::default(),
+            lineage,
         })
     }
 
@@ -116,6 +121,12 @@ impl IssuerCore {
             address: keys.address,
         });
         self
+    }
+
+    /// Keeps `lineage` current, for a front end.
+    pub(crate) fn with_lineage(self, lineage: watch::Sender<Lineage>) -> Self {
+        lineage.send_replace(self.lineage.borrow().clone());
+        Self { lineage, ..self }
     }
 
     /// Also accepts the operator's calls from `key`.
@@ -404,6 +415,9 @@ impl IssuerCore {
 
     fn handle_updates(&mut self, updates: Vec<LedgerUpdate>) {
         self.signer.configuration = self.ledger.get_configuration().clone();
+        if updates.iter().any(|update| matches!(update, LedgerUpdate::Configuration(_))) {
+            self.lineage.send_replace(Lineage::new(&self.signer.configuration));
+        }
         self.held_updates.extend(updates);
         if self.is_waiting_for_market() {
             return;

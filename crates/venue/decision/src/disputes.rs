@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use vireo_crypto::{PublicKey, Secret};
 use vireo_ledger_client::{ClientOptions, LedgerClient, LedgerUpdate, VerifiedRead};
 use vireo_protocol::{
-    BondBalance, StateKey, StateValue, Stream, VenueId, VenueStatus,
+    BondBalance, HeldHeader, StateKey, StateValue, Stream, VenueId, VenueStatus,
     rpc::{Cursor, LedgerResponse, Query},
     wire::encode,
 };
@@ -109,6 +109,11 @@ impl Disputes {
         self.defender.insert_batch(now_ms, batch);
     }
 
+    /// Follows only a ledger that has `header`.
+    pub fn require_header(&mut self, header: HeldHeader) {
+        self.ledger.require_header(header);
+    }
+
     /// Subscribes to the changes, and to the venue's disputes from `sequence`.
     pub fn follow_ledger(&mut self, venue: VenueId, sequence: u64) {
         (self.logged_sequence, self.next_sequence) = (sequence, sequence);
@@ -193,8 +198,9 @@ impl Disputes {
         }
         let is_due = self.pruned_ms <= self.max_retention_ms || self.logged_sequence != previous_sequence;
         if is_due {
+            let header = self.ledger.get_held_header();
             effects.append_entry(
-                encode(&LogEntry::DisputeCursor(self.logged_sequence)),
+                encode(&LogEntry::DisputeCursor { sequence: self.logged_sequence, header }),
                 ledger_time_ms,
                 // The first cursor is synced, so that a member that has signed nothing also detects its restart.
                 (self.pruned_ms == 0).then_some(Completion(CompletionKind::CursorSynced)),

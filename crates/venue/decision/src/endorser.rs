@@ -93,7 +93,11 @@ impl Endorser {
                     endorser.missed_notices.insert_notices(gateway, is_snapshot, notices.into_owned())
                 }
                 Ok(LogEntry::ExpiryCursor(time_ms)) => endorser.missed_notices.recovered_cursor_ms = time_ms,
-                Ok(LogEntry::DisputeCursor(sequence)) => dispute_sequence = sequence,
+                Ok(LogEntry::DisputeSequence(sequence)) => dispute_sequence = sequence,
+                Ok(LogEntry::DisputeCursor { sequence, header }) => {
+                    dispute_sequence = sequence;
+                    header.into_iter().for_each(|header| context.disputes.require_header(header));
+                }
                 _ => return Err(StartError::InvalidLogEntry { entry_index }),
             }
         }

@@ -5,7 +5,7 @@ use std::{borrow::Cow, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{Commitment, Digest, PublicKey, Secret};
 use vireo_market::messages::QuotedPrices;
-use vireo_protocol::{Decision, DecisionCertificate};
+use vireo_protocol::{Decision, DecisionCertificate, HeldHeader};
 use vireo_prover::RankingWitness;
 
 use crate::{
@@ -25,8 +25,8 @@ pub(crate) enum LogEntry<'a> {
         seal: Option<Digest>,
     } = 7,
     Certificate(Cow<'a, DecisionCertificate>) = 2,
-    /// No challenge before this sequence of the dispute stream is still open.
-    DisputeCursor(u64) = 3,
+    /// A [`Self::DisputeCursor`] of an earlier release, which names no header.
+    DisputeSequence(u64) = 3,
     /// Precedes the batch of these trades.
     DropCopy {
         period: u64,
@@ -44,6 +44,11 @@ pub(crate) enum LogEntry<'a> {
     ExpiryCursor(u64) = 10,
     /// Precedes the reports of these results.
     NoTrades(Cow<'a, [NoTrade]>) = 11,
+    /// In the history of `header`, no challenge before `sequence` of the dispute stream is still open.
+    DisputeCursor {
+        sequence: u64,
+        header: Option<HeldHeader>,
+    } = 12,
 }
 
 /// A trade of a batch with discriminant 4, which has no currency values and no padding.

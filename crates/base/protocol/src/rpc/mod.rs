@@ -17,7 +17,7 @@ pub use self::{assertion::*, capability::*, holding::*, pacer::*, public::*};
 use crate::{
     CertifiedBlock, CertifiedHeader, EncodedSubmission, HeaderId, Nullifier, ProvedRecord, Receipt, StateKey,
     StateValue, Stream,
-    limits::MAX_SUBMISSION_BYTES,
+    limits::{MAX_CHANGES_PER_RESPONSE, MAX_SUBMISSION_BYTES},
     wire::{Channel, Message},
 };
 
@@ -141,7 +141,8 @@ pub enum LedgerResponse {
         request_id: u64,
         result: ReadResult,
     },
-    /// The next changes, at most [`crate::limits::MAX_CHANGES_PER_RESPONSE`], and the node's word on its total.
+    /// At most [`MAX_CHANGES_PER_RESPONSE`] changes, and the node's word on its total. The next changes follow the earlier
+    /// recoveries that have accepted a loss, since the reader may hold discarded changes under their numbers.
     Changes {
         receipts: Vec<Arc<Receipt>>,
         change_count: u32,
@@ -166,9 +167,14 @@ impl LedgerResponse {
 
     /// Answers [`LedgerRequest::GetChanges`].
     pub fn from_changes(configuration: &crate::Configuration, change_count: u32) -> Self {
-        let receipts = configuration.list_receipts_after(change_count);
+        let recoveries = (configuration.list_lossy_recoveries().rev())
+            .filter(|recovery| recovery.get_change().number <= change_count)
+            .map(|recovery| recovery.get_receipt().clone());
+        let mut recoveries = Vec::from_iter(recoveries.take(MAX_CHANGES_PER_RESPONSE / 2));
+        recoveries.reverse();
+        let receipts = recoveries.into_iter().chain(configuration.list_receipts_after(change_count));
         Self::Changes {
-            receipts: receipts.take(crate::limits::MAX_CHANGES_PER_RESPONSE).collect(),
+            receipts: receipts.take(MAX_CHANGES_PER_RESPONSE).collect(),
             change_count: configuration.get_change_count(),
         }
     }

@@ -117,11 +117,13 @@ impl<'a> Connections<'a> {
                 let TransportEvent::Message(envelope) = event else { continue };
                 if let Ok(LeaseResponse { is_granted: true, .. }) = envelope.decode() {
                     free_nodes.insert(envelope.peer);
-                } else if let Ok(LedgerResponse::Changes { receipts, .. }) = envelope.decode()
-                    && let Err(error @ ChangeError::UnsupportedRules(_)) =
+                } else if let Ok(LedgerResponse::Changes { receipts, .. }) = envelope.decode() {
+                    configuration.check_recoveries(&receipts, &mut rand::rng())?;
+                    if let Err(error @ ChangeError::UnsupportedRules(_)) =
                         configuration.apply_receipts(receipts, &mut rand::rng())
-                {
-                    return Err(error.into());
+                    {
+                        return Err(error.into());
+                    }
                 }
             }
             if configuration.get_change_count() > change_count {

@@ -102,9 +102,9 @@ impl HistoryClient {
         self.nodes.iter().map(|node| node.key).filter(|key| *key != own_key).collect()
     }
 
-    /// Tells every node that this endpoint's key has archived the heights up to `height`.
-    pub fn acknowledge_height(&self, height: u64) {
-        let message = HistoryMessage::Archived { network_id: self.network_id, height };
+    /// Tells every node that this endpoint's key has archived the blocks up to `header`.
+    pub fn acknowledge_header(&self, header: &Header) {
+        let message = HistoryMessage::Archived { header: header.compute_id(&self.network_id) };
         self.list_other_keys().into_iter().for_each(|key| self.endpoint.send(Envelope::new(key, &message)));
     }
 

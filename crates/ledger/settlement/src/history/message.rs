@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_protocol::{
-    CertifiedBlock, EncodedSubmission, Event, Header, NetworkId, Record,
+    CertifiedBlock, EncodedSubmission, Event, Header, HeaderId, NetworkId, Record,
     wire::{Channel, Message},
 };
 
@@ -86,10 +86,9 @@ pub enum HistoryMessage {
     PackFiled {
         index: u64,
     },
-    /// The sender, an archiver, has verified and synced every height up to `height`.
+    /// The sender, an archiver, has verified and synced every block up to `header`.
     Archived {
-        network_id: NetworkId,
-        height: u64,
+        header: HeaderId,
     },
 }
 

@@ -7,6 +7,7 @@
 //! A *pack* holds the proofs of 16 consecutive heights. No node lets go of a pack's submissions before it has filed
 //! that pack itself, or 6 nodes have reported that they hold it. `journal/history.md` has the argument.
 
+mod acknowledgements;
 mod backfill;
 mod client;
 mod message;

@@ -1,9 +1,12 @@
 //! Starts a node's history threads, and answers the queries of peers, archivers and auditors.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicU64, Ordering::Relaxed},
-    mpsc::{Receiver, SyncSender, sync_channel},
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
+    },
+    time::Duration,
 };
 
 use vireo_crypto::PublicKey;
@@ -18,6 +21,7 @@ use vireo_transport::Endpoint;
 
 use super::{
     BlockProofs, ClientStopped, HistoryClient, HistoryStatus, Pack, ProofStore,
+    acknowledgements::Acknowledgements,
     backfill::run_backfill,
     message::{HistoryMessage, HistoryQuery, HistoryResult, MAX_HEIGHTS_PER_QUERY},
     pack_replication::run_pack_replication,
@@ -32,6 +36,8 @@ use crate::{
 const QUEUE_CAPACITY: usize = 256;
 /// A larger message that is not an answer from a peer is dropped before it is decoded.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// How often the node looks for an acknowledged header that it lacks.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the history threads share.
 pub(crate) struct HistoryContext {
@@ -169,20 +175,30 @@ impl HistoryContext {
     }
 
     fn serve_requests(&self, requests: &Receiver<(PublicKey, HistoryMessage)>) -> anyhow::Result<()> {
-        for (sender, message) in requests {
-            match message {
-                HistoryMessage::Query { request_id, query } => {
+        let mut acknowledgements = Acknowledgements::default();
+        loop {
+            let request = match acknowledgements.is_empty() {
+                true => requests.recv().map_err(RecvTimeoutError::from),
+                false => requests.recv_timeout(ACKNOWLEDGEMENT_INTERVAL),
+            };
+            match request {
+                Ok((sender, HistoryMessage::Query { request_id, query })) => {
                     self.send_result(sender, request_id, self.answer_query(&sender, query)?);
                 }
-                HistoryMessage::Archived { network_id, height }
-                    if network_id == *self.configuration.get_network_id() =>
-                {
-                    self.proofs.acknowledge_height(&sender, height.min(self.get_certified_height()))?;
+                Ok((sender, HistoryMessage::Archived { header })) if self.proofs.is_archiver(&sender) => {
+                    acknowledgements.insert_header(sender, header);
                 }
-                _ => {}
+                Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            let read_header = |height| {
+                let certificate = self.store.read_certificate(height)?;
+                Ok(certificate.map(|own| own.header.compute_id(self.configuration.get_network_id())))
+            };
+            for (archiver, height) in acknowledgements.take_confirmed_heights(read_header)? {
+                self.proofs.acknowledge_height(&archiver, height)?;
             }
         }
-        Ok(())
     }
 }
 

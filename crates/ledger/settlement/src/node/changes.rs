@@ -70,6 +70,7 @@ pub(super) fn apply_changes(
     changes_file: &Path,
     endpoint: &Endpoint,
 ) -> anyhow::Result<bool> {
+    configuration.check_recoveries(&receipts, &mut rand::rng())?;
     let previous_count = configuration.get_change_count();
     let receipts = receipts.into_iter().take(MAX_CHANGES_PER_RESPONSE);
     match configuration.apply_receipts(receipts, &mut rand::rng()) {

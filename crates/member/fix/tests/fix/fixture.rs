@@ -148,8 +148,10 @@ impl Fixture {
 
     pub fn set_market(&mut self, market: Market) {
         let market = Arc::new(market);
-        self.acceptor
-            .set_directory(self.time, Directory { market, credentials: self.config.credentials.clone() });
+        self.acceptor.set_directory(
+            self.time,
+            Directory { market, credentials: self.config.credentials.clone(), lineage: Default::default() },
+        );
     }
 
     /// Kills the process, which loses its connections, its unread output and its unsynced entries.

@@ -28,7 +28,7 @@ pub use slots::ConnectionSlot;
 use tokio::sync::watch;
 pub use trades::TradeReceipts;
 use vireo_market::Market;
-use vireo_protocol::Configuration;
+use vireo_protocol::{Configuration, Lineage};
 use vireo_replication::Session;
 
 use crate::api::GatewayClient;
@@ -71,6 +71,8 @@ impl Protocol {
 pub struct Directory {
     pub market: Arc<Market>,
     pub credentials: Arc<Credentials>,
+    /// The ledger's history, which cursors name.
+    pub lineage: Lineage,
 }
 
 pub struct FrontEnd {

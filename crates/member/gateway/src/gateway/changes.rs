@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use vireo_ledger_client::LedgerUpdate;
 use vireo_market::{InstrumentId, Market, list_market_commitments};
 use vireo_market_sync::MarketCore;
-use vireo_protocol::{Configuration, Event, PaymentKind, Stream};
+use vireo_protocol::{Configuration, Event, Lineage, PaymentKind, Stream};
 use vireo_runtime::Effects;
 
 use super::GatewayCore;
@@ -86,6 +86,12 @@ impl GatewayCore {
         {
             self.orders.handle_market_change(context);
         }
+        if let Some(sender) = &context.copies.users.directory {
+            let lineage = Lineage::new(&context.configuration);
+            sender.send_if_modified(|directory| {
+                std::mem::replace(&mut directory.lineage, lineage.clone()) != lineage
+            });
+        }
         let start_ms = context.complete.map(|_| context.now_ms);
         context.venues.set_configuration(&context.configuration, start_ms);
         self.dealers.handle_market_change(context);
@@ -128,7 +134,7 @@ impl GatewayCore {
     }
 
     /// Follows only a ledger that has `held_header`, which an earlier process has saved.
-    pub(crate) fn with_held_header(mut self, held_header: Option<vireo_protocol::HeaderId>) -> Self {
+    pub(crate) fn with_held_header(mut self, held_header: Option<vireo_protocol::HeldHeader>) -> Self {
         held_header.into_iter().for_each(|header| self.context.ledger.require_header(header));
         self
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::{PublicKey, Secret};
 use vireo_market::{CurrencyValue, Date};
-use vireo_protocol::{DateBound, NetworkId, Nullifier, VenueId};
+use vireo_protocol::{DateBound, HeldHeader, NetworkId, Nullifier, VenueId};
 use vireo_wallet::{GroupId, Wallet};
 
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
@@ -134,6 +134,8 @@ pub(crate) enum LogRecord {
     /// `None` starts a run.
     RunAdvanced(Option<RunProgress>),
     User(UserRecord),
+    /// No later entry, row or event depends on a higher header until the next of these. It is repeated in each generation.
+    HeaderHeld(HeldHeader),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::BorshSerialize;
 use vireo_crypto::PublicKey;
-use vireo_protocol::{NetworkId, wire::encode};
+use vireo_protocol::{Header, HeldHeader, NetworkId, wire::encode};
 use vireo_runtime::{CpuPressure, Effects, Priority};
 
 use super::{
@@ -56,6 +56,10 @@ pub(crate) struct LogWriter {
     is_entry_reserved: bool,
     generation: u64,
     change_count: usize,
+    /// That of the latest header that [`Self::append_header`] has logged.
+    held_height: u64,
+    /// Whether a ledger event was applied since the latest [`Self::append_header`].
+    has_new_events: bool,
     /// The size of the latest checkpoint.
     checkpoint_bytes: usize,
     stage: CheckpointStage,
@@ -77,6 +81,8 @@ impl LogWriter {
             is_entry_reserved: false,
             generation: 0,
             change_count: 0,
+            held_height: 0,
+            has_new_events: false,
             checkpoint_bytes: 0,
             stage: CheckpointStage::Idle,
             copy_progress: CopyProgress::default(),
@@ -104,6 +110,26 @@ impl LogWriter {
     /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
     pub fn count_event(&mut self) {
         self.change_count += CHANGES_PER_EVENT;
+        self.has_new_events = true;
+    }
+
+    /// Logs `header` if a new event or a due entry may depend on it, so that a restart notices if a recovery has discarded it.
+    ///
+    /// After an event it waits for no interval, since the FIX log may record that event at once.
+    pub fn append_header(&mut self, now_ms: u64, header: &Header, effects: &mut Effects<Completion>) {
+        let (has_new_events, is_entry_due) =
+            (std::mem::take(&mut self.has_new_events), self.is_entry_due(now_ms));
+        if header.height <= self.held_height || !(has_new_events || is_entry_due) {
+            return;
+        }
+        self.held_height = header.height;
+        let record = LogRecord::HeaderHeld(HeldHeader::new(header, &self.network_id));
+        if is_entry_due {
+            self.changes.push(record);
+        } else {
+            let entry = encode(&(self.create_header(EntryKind::Changes), vec![record]));
+            effects.append_entry(entry, self.generation, None);
+        }
     }
 
     pub fn run_after_sync(&mut self, action: SyncAction) {

@@ -1,6 +1,6 @@
 //! The file in which a gateway keeps its highest ledger header, so that it notices a fork across a restart.
 //!
-//! No other role needs one: each either stores the headers, or rebuilds its balances from the ledger at every start.
+//! It covers what the gateway has shown. The log has the header on which the stored state depends.
 
 use std::{
     path::Path,
@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use vireo_protocol::{Header, HeaderId, NetworkId};
+use vireo_protocol::{Header, HeaderId, HeldHeader, NetworkId};
 use vireo_replication::Session;
 use vireo_runtime::{FileError, FormatVersion, encode_json, read_json};
 
@@ -20,11 +20,17 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 struct HeldHeaderFile {
     version: FormatVersion<1>,
     header: HeaderId,
+    /// Earlier releases have not written it.
+    change_count: Option<u32>,
 }
 
-pub(super) fn read_held_header(data_directory: &Path) -> Result<Option<HeaderId>, FileError> {
+pub(super) fn read_held_header(data_directory: &Path) -> Result<Option<HeldHeader>, FileError> {
     let path = data_directory.join(HELD_HEADER_FILE);
-    path.exists().then(|| read_json(&path).map(|file: HeldHeaderFile| file.header)).transpose()
+    let convert_file = |file: HeldHeaderFile| HeldHeader {
+        id: file.header,
+        change_count: file.change_count.unwrap_or(u32::MAX),
+    };
+    path.exists().then(|| read_json(&path).map(convert_file)).transpose()
 }
 
 /// Saves the highest recorded header every [`SAVE_INTERVAL`], and when it is dropped.
@@ -37,8 +43,8 @@ pub(super) struct HeldHeaderWriter {
 }
 
 impl HeldHeaderWriter {
-    pub fn new(session: Session, network_id: NetworkId, saved: Option<HeaderId>) -> Self {
-        let saved_height = saved.map_or(0, |header| header.height);
+    pub fn new(session: Session, network_id: NetworkId, saved: Option<HeldHeader>) -> Self {
+        let saved_height = saved.map_or(0, |held| held.id.height);
         Self { session, network_id, latest: Header::default(), saved_height, saved_at: Instant::now() }
     }
 
@@ -50,8 +56,9 @@ impl HeldHeaderWriter {
     }
 
     fn save_header(&mut self) {
-        let file =
-            HeldHeaderFile { version: FormatVersion, header: self.latest.compute_id(&self.network_id) };
+        let (header, change_count) =
+            (self.latest.compute_id(&self.network_id), Some(self.latest.change_count));
+        let file = HeldHeaderFile { version: FormatVersion, header, change_count };
         // It fails only once the session has ended.
         _ = self.session.write_file(HELD_HEADER_FILE, encode_json(&file), || {});
         (self.saved_height, self.saved_at) = (self.latest.height, Instant::now());
@@ -63,29 +70,5 @@ impl Drop for HeldHeaderWriter {
         if self.latest.height > self.saved_height {
             self.save_header();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use vireo_replication::Storage;
-
-    use super::*;
-    use crate::node::storage::create_storage_config;
-
-    /// A known bug: a kill before the next save leaves no trace of the header, and so hides a fork.
-    #[tokio::test]
-    #[should_panic(expected = "the header is not saved")]
-    async fn save_a_header_with_the_next_commit() {
-        let directory = tempfile::tempdir().unwrap();
-        let storage = Storage::start(create_storage_config(directory.path(), None)).unwrap();
-        let session = storage.wait_for_session().await.unwrap();
-        let network_id = *vireo_prover::testing::TestNetwork::default().configuration.get_network_id();
-        let mut writer = HeldHeaderWriter::new(session.clone(), network_id, None);
-
-        writer.record_header(&Header { height: 1, ..Header::default() });
-        session.commit_writes().await.unwrap();
-
-        assert!(session.read_file(HELD_HEADER_FILE).await.unwrap().is_some(), "the header is not saved");
     }
 }

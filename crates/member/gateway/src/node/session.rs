@@ -10,6 +10,7 @@ use tokio::{
 use vireo_crypto::{PublicKey, SigningKey};
 use vireo_market::Market;
 use vireo_market_sync::{MarketFollower, UpdatesFile};
+use vireo_protocol::Lineage;
 use vireo_replication::{Session, StartKind};
 use vireo_runtime::{CoreSetup, LeaseHolder, NodeConfig, SystemClock, WallClock, read_changes, run_core};
 use vireo_transport::{Endpoint, derive_anonymous_key};
@@ -63,7 +64,9 @@ impl Replica<'_> {
         };
         let presence = Presence::new(source.sessions.clone(), source.front_end_keys.clone());
         let (members, credentials) = source.read_members(&market)?;
-        let (directory_sender, directory) = watch::channel(Directory { market: market.clone(), credentials });
+        let lineage = Lineage::new(&configuration);
+        let (directory_sender, directory) =
+            watch::channel(Directory { market: market.clone(), credentials, lineage });
         let (ledger_clock, trusted_peers) = (LedgerClock::default(), members.list_api_keys().collect());
 
         let entries = Vec::from_iter(entries.into_iter().map(|entry| entry.bytes));
@@ -166,7 +169,8 @@ fn update_directory(
             Err(error) => tracing::error!("cannot host an admitted member: {error:#}"),
         }
     }
-    directory_sender.send_replace(Directory { market: market.clone(), credentials });
+    directory_sender
+        .send_modify(|directory| (directory.market, directory.credentials) = (market.clone(), credentials));
 }
 
 /// Returns each configured front end with a new key. Its secret is discarded, so no socket can present it.

@@ -1,10 +1,13 @@
 //! An order survives restarts of its own and its dealers' gateways, and a renewed lease lets no disk trade a finally failed order.
 
+use std::sync::mpsc;
+
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
 use vireo_market::messages::{ToMember, get_coordinator_index};
 use vireo_protocol::{
     Event, Mode, Refusal,
+    rpc::LedgerRequest,
     wire::{Channel, Envelope},
 };
 use vireo_prover::testing::BOND_ID;
@@ -392,4 +395,30 @@ fn start_all_restored_orders_at_once_and_refuse_no_new_one_after_a_takeover() {
         _ => None,
     });
     assert_eq!(std::collections::BTreeSet::from_iter(references).len(), 2 * ORDER_COUNT);
+}
+
+#[test]
+fn name_the_header_of_the_last_applied_event_after_a_crash() {
+    let mut fixture = Fixture::new_funded(1);
+    let earlier_height = fixture.committee.inspect_ledger(|ledger| ledger.get_header().height);
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION]);
+    // The reply follows a sync, without which a power loss would discard the gateway's knowledge of the deposit too.
+    fixture.set_venues_paused(true);
+    fixture.submit_order(&create_long_order("a")).unwrap();
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    let (sender, receiver) = mpsc::channel();
+    fixture.simulation.set_message_filter(move |source, envelope| {
+        if let Ok(LedgerRequest::Read(request)) = envelope.decode()
+            && *source == get_gateway(CLIENT)
+        {
+            sender.send(request.held_header.map(|held| held.height)).unwrap();
+        }
+        false
+    });
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.run_for(100);
+
+    let held_height = receiver.try_iter().max().flatten();
+    assert!(held_height > Some(earlier_height), "{held_height:?} is not above {earlier_height}");
 }

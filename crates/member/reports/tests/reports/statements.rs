@@ -1,6 +1,6 @@
 //! Balances, movements and their reconciliation.
 
-use vireo_protocol::{Mode, PaymentKind};
+use vireo_protocol::{Header, Mode, PaymentKind};
 use vireo_prover::testing::{BOND_ID, create_market_spec};
 use vireo_reports::{Checkpoint, Holding, MovementKind, Statement, StatementBuilder, StatementError, Viewer};
 
@@ -146,7 +146,8 @@ fn continue_from_a_checkpoint_as_from_the_first_receipt() {
             StatementBuilder::new(&viewer, market, fixture.get_block_time(0), fixture.get_block_time(height))
                 .unwrap();
         first.apply_receipts(&receipts).unwrap();
-        first.create_checkpoint().write_file(&path, network_id).unwrap();
+        let header = fixture.chain.blocks[height as usize - 1].certificate.header;
+        first.create_checkpoint().write_file(&path, &header, network_id).unwrap();
 
         let checkpoint = Checkpoint::read_file(&path, network_id).unwrap();
         let mut second = StatementBuilder::new(&viewer, market, checkpoint.get_block(), closing)
@@ -167,4 +168,28 @@ fn continue_from_a_checkpoint_as_from_the_first_receipt() {
     assert!(
         Checkpoint::read_file(&path, network_id).is_err_and(|error| error.to_string().contains("damaged"))
     );
+}
+
+#[test]
+fn match_a_checkpoint_of_either_version_only_with_its_own_block() {
+    let (fixture, directory) = (Fixture::with_trading_day(), tempfile::tempdir().unwrap());
+    let (viewer, path) = (create_viewer("client-0"), directory.path().join("checkpoint"));
+    let (header, network_id) =
+        (fixture.chain.blocks[0].certificate.header, fixture.chain.network.configuration.get_network_id());
+    let (opening, closing) = (fixture.get_block_time(0), fixture.get_block_time(1));
+    let builder = StatementBuilder::new(&viewer, fixture.get_market(), opening, closing).unwrap();
+    builder.create_checkpoint().write_file(&path, &header, network_id).unwrap();
+    let later_header = Header { wall_time_ms: header.wall_time_ms + 1, ..header };
+    let match_headers = || {
+        let checkpoint = Checkpoint::read_file(&path, network_id).unwrap();
+        [header, later_header, Header { epoch: 1, ..header }]
+            .map(|header| checkpoint.is_at_header(&header, network_id))
+    };
+    assert_eq!(match_headers(), [true, false, false]);
+
+    let text = std::fs::read_to_string(&path).unwrap().replace(r#""version": 2"#, r#""version": 1"#);
+    std::fs::write(&path, String::from_iter(text.lines().filter(|line| !line.contains("header_digest"))))
+        .unwrap();
+
+    assert_eq!(match_headers(), [true, false, true]);
 }

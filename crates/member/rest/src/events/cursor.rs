@@ -4,11 +4,13 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::EventCursor;
-use vireo_protocol::wire::encode;
+use vireo_protocol::{HistoryId, wire::encode};
 
 use crate::error::{Error, Result};
 
-const CURSOR_VERSION: u8 = 2;
+const CURSOR_VERSION: u8 = 3;
+/// It and the next have no [`HistoryId`].
+const BARE_SEQUENCE_VERSION: u8 = 2;
 /// Its `failure_tag` is the start of the failed order's nullifier.
 const NULLIFIER_TAG_VERSION: u8 = 1;
 const START_TEXT: &str = "start";
@@ -24,6 +26,14 @@ pub(crate) struct Cursor {
     pub live: Option<EventCursor>,
 }
 
+pub(crate) struct ParsedCursor {
+    pub cursor: Cursor,
+    /// The history that its sequence and its tag are of.
+    pub history: Option<HistoryId>,
+    /// Whether it has [`NULLIFIER_TAG_VERSION`].
+    pub has_nullifier_tag: bool,
+}
+
 /// Ties a cursor to its account, since another member's cursor would skip events unnoticed.
 fn create_prefix(version: u8, account: &PublicKey) -> [u8; 5] {
     let [first, second, third, fourth, ..] = account.0;
@@ -31,23 +41,31 @@ fn create_prefix(version: u8, account: &PublicKey) -> [u8; 5] {
 }
 
 impl Cursor {
-    pub fn format(&self, account: &PublicKey) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(encode(&(create_prefix(CURSOR_VERSION, account), self)))
+    pub fn format(&self, account: &PublicKey, history: HistoryId) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(encode(&(create_prefix(CURSOR_VERSION, account), self, history)))
     }
 
-    /// Also returns whether the cursor has [`NULLIFIER_TAG_VERSION`].
-    pub fn parse(text: &str, account: &PublicKey) -> Result<(Self, bool)> {
+    pub fn parse(text: &str, account: &PublicKey) -> Result<ParsedCursor> {
         if text == START_TEXT {
-            return Ok((Self::default(), false));
+            return Ok(ParsedCursor { cursor: Self::default(), history: None, has_nullifier_tag: false });
         }
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
         let decode_version = |version| {
-            let cursor = borsh::from_slice(bytes.strip_prefix(&create_prefix(version, account))?).ok()?;
-            Some((cursor, version == NULLIFIER_TAG_VERSION))
+            let body = bytes.strip_prefix(&create_prefix(version, account))?;
+            let (cursor, history) = match version {
+                CURSOR_VERSION => {
+                    borsh::from_slice(body).map(|(cursor, history)| (cursor, Some(history))).ok()?
+                }
+                _ => (borsh::from_slice(body).ok()?, None),
+            };
+            Some(ParsedCursor { cursor, history, has_nullifier_tag: version == NULLIFIER_TAG_VERSION })
         };
-        [CURSOR_VERSION, NULLIFIER_TAG_VERSION].into_iter().find_map(decode_version).ok_or_else(|| {
-            Error::for_field("cursor", format!("expected {START_TEXT:?} or a cursor of this member"))
-        })
+        [CURSOR_VERSION, BARE_SEQUENCE_VERSION, NULLIFIER_TAG_VERSION]
+            .into_iter()
+            .find_map(decode_version)
+            .ok_or_else(|| {
+                Error::for_field("cursor", format!("expected {START_TEXT:?} or a cursor of this member"))
+            })
     }
 }
 
@@ -59,9 +77,14 @@ mod tests {
     fn keep_the_text_of_a_cursor() {
         let (cursor, account) =
             (Cursor { ledger_sequence: 2, failure_tag: Some(3), live: None }, PublicKey([9; 32]));
-        let text = "AgkJCQkCAAAAAAAAAAEDAAAAAAAAAAA";
-        assert_eq!(cursor.format(&account), text);
-        assert_eq!(Cursor::parse(text, &account).ok(), Some((cursor, false)));
-        assert_eq!(Cursor::parse("AQkJCQkCAAAAAAAAAAEDAAAAAAAAAAA", &account).ok(), Some((cursor, true)));
+        let (history, text) = (HistoryId([0xff; 8]), "AwkJCQkCAAAAAAAAAAEDAAAAAAAAAAD__________w");
+        let parse_text = |text| {
+            let parsed = Cursor::parse(text, &account).ok()?;
+            Some((parsed.cursor, parsed.history, parsed.has_nullifier_tag))
+        };
+        assert_eq!(cursor.format(&account, history), text);
+        assert_eq!(parse_text(text), Some((cursor, Some(history), false)));
+        assert_eq!(parse_text("AgkJCQkCAAAAAAAAAAEDAAAAAAAAAAA"), Some((cursor, None, false)));
+        assert_eq!(parse_text("AQkJCQkCAAAAAAAAAAEDAAAAAAAAAAA"), Some((cursor, None, true)));
     }
 }

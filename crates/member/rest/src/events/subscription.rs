@@ -4,11 +4,13 @@ use std::{cell::LazyCell, sync::Arc};
 
 use tokio::sync::watch;
 use vireo_gateway::{api::EventCursor, front_end::Identity};
+use vireo_protocol::{HistoryId, PositionError};
 
-use super::{Cursor, hub::Queue};
+use super::{Cursor, cursor::ParsedCursor, hub::Queue};
 use crate::{
     error::Result,
     extract::Caller,
+    history::find_last_receipt_height,
     model::{Event, EventBody, Order},
     service::Service,
 };
@@ -32,17 +34,20 @@ impl Subscription {
         let cursor = cursor.map(|text| Cursor::parse(text, &identity.account)).transpose()?;
         let queue = service.hub.subscribe(&identity.member).await?;
         let cursor = match cursor {
-            Some((cursor @ Cursor { failure_tag: Some(prefix), .. }, true)) => {
-                Cursor { failure_tag: find_failure_tag(caller, prefix).await?, ..cursor }
+            Some(ParsedCursor { mut cursor, history, has_nullifier_tag }) => {
+                if let Some(prefix) = cursor.failure_tag.filter(|_| has_nullifier_tag) {
+                    cursor.failure_tag = find_failure_tag(caller, prefix).await?;
+                }
+                check_history(caller, &cursor, history).await?;
+                cursor
             }
-            Some((cursor, _)) => cursor,
             None => service.hub.read_end_cursor(&identity.member).await?,
         };
         Ok(Self { service, identity, queue, cursor, replay_end: None, replay_start_sequence: 0 })
     }
 
     pub fn format_cursor(&self) -> String {
-        self.cursor.format(&self.identity.account)
+        self.cursor.format(&self.identity.account, self.service.directory.borrow().lineage.current)
     }
 
     pub fn create_heartbeat(&self) -> Event {
@@ -201,6 +206,30 @@ fn is_durable(body: &EventBody) -> bool {
 
 fn get_failure_tag(body: &EventBody) -> Option<u64> {
     if let EventBody::Order(order) = body { order.failure_tag } else { None }
+}
+
+/// Fails if the reader of `cursor`, which is of `history`, has passed an event that a recovery has discarded. The new history
+/// reuses its sequence, or has lower tags, so that reader would skip new events.
+async fn check_history(caller: &Caller, cursor: &Cursor, history: Option<HistoryId>) -> Result<()> {
+    let Some(shared_height) = caller.directory.borrow().lineage.find_shared_height(history)? else {
+        return Ok(());
+    };
+    let check_events = async {
+        let head = caller.client.get_stream_head(caller.get_member(), shared_height).await?;
+        if cursor.ledger_sequence > head.event_count
+            || find_last_receipt_height(caller, cursor.ledger_sequence).await? > Some(shared_height)
+        {
+            return Err(PositionError::Discarded { shared_height }.into());
+        }
+        // The gateway gives each new failure a higher tag than any that it has.
+        let Some(tag) = cursor.failure_tag else { return Ok(()) };
+        let failures = caller.client.list_failures(caller.get_member(), tag.checked_sub(1)).await?;
+        match failures.first() {
+            Some(order) if order.tag == tag => Ok(()),
+            _ => Err(PositionError::Discarded { shared_height }.into()),
+        }
+    };
+    caller.read_history(&caller.identity.member, check_events).await
 }
 
 /// Returns the tag of the caller's retained failure whose nullifier starts with `prefix`.

@@ -26,15 +26,19 @@ use vireo_gateway::{
     api::{Token, hash_token},
     front_end::{ByteBudget, ConnectionSlot, Listener, Protocol},
 };
-use vireo_issuer::{IssuerClient, IssuerClientError, IssuerFrontEnd, api::IssuerError};
+use vireo_issuer::{
+    IssuerClient, IssuerClientError, IssuerFrontEnd,
+    api::{IssuerError, MovementFilter},
+};
 use vireo_market::{Market, MemberId};
+use vireo_protocol::{HistoryId, Lineage, PositionError};
 use vireo_runtime::NodeConfig;
 
 use crate::{
     admission::run_within_budget,
     error::{Error, ErrorCode, ErrorResponse, Result},
     extract::get_bearer_token,
-    routes::complete_router,
+    routes::{complete_router, parameters::parse_cursor},
     serve_router,
 };
 
@@ -55,6 +59,7 @@ struct Document;
 struct IssuerService {
     client: IssuerClient,
     market: watch::Receiver<Arc<Market>>,
+    lineage: watch::Receiver<Lineage>,
     /// Whether the core has caught up. Until then `market` may lack updates.
     is_ready: AtomicBool,
     token_hash: Digest,
@@ -67,18 +72,39 @@ impl IssuerService {
     fn get_market(&self) -> Arc<Market> {
         self.market.borrow().clone()
     }
+
+    /// It must be taken after the movements whose cursors it names.
+    fn get_history(&self) -> HistoryId {
+        self.lineage.borrow().current
+    }
+
+    /// Returns the index of the first movement after `cursor`. It fails if a recovery has discarded the previous one.
+    async fn resolve_cursor(&self, cursor: Option<&str>) -> Result<u64> {
+        let (position, history) = cursor.map(HistoryId::split_cursor).unzip();
+        let index = parse_cursor(position)?;
+        let shared_height = self.lineage.borrow().find_shared_height(history.flatten())?;
+        if let Some((shared_height, previous_index)) = shared_height.zip(index.checked_sub(1)) {
+            self.client.get_supply(shared_height).await?;
+            let movements = self.client.list_movements(previous_index, 1, MovementFilter::All).await?;
+            if movements.first().is_none_or(|movement| movement.height > shared_height) {
+                return Err(PositionError::Discarded { shared_height }.into());
+            }
+        }
+        Ok(index)
+    }
 }
 
 /// Serves the API until the future is dropped, if `config` has a `rest_listen_address`.
 pub async fn serve_issuer(
     config: &NodeConfig,
-    IssuerFrontEnd { client, market }: IssuerFrontEnd,
+    IssuerFrontEnd { client, market, lineage }: IssuerFrontEnd,
 ) -> anyhow::Result<()> {
     let Some(address) = config.rest_listen_address else { return Ok(()) };
     let operator_key = config.operator_key.context("role issuer requires operator_key")?;
     let service = Arc::new(IssuerService {
         client: client.with_call_timeout(CALL_TIMEOUT),
         market,
+        lineage,
         is_ready: AtomicBool::new(false),
         token_hash: hash_token(Token::for_issuer(&config.load_secret()?, &operator_key).expose_text()),
         operator: "operator".parse()?,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use vireo_issuer::api;
 use vireo_market::{Asset, Market, MemberId};
-use vireo_protocol::Nullifier;
+use vireo_protocol::{HistoryId, Nullifier};
 use vireo_reports::{AssetFormat, format_time, get_account_name};
 
 use crate::{
@@ -82,10 +82,10 @@ pub(super) struct Movement {
 }
 
 impl Movement {
-    pub fn new(market: &Market, movement: api::Movement) -> Result<Self> {
+    pub fn new(market: &Market, history: HistoryId, movement: api::Movement) -> Result<Self> {
         let format = AssetFormat::from_id(market, &movement.asset)?;
         Ok(Self {
-            cursor: (movement.index + 1).to_string(),
+            cursor: history.format_cursor(movement.index + 1),
             height: movement.height,
             time: format_time(movement.wall_time_ms),
             nullifier: movement.nullifier,
@@ -120,11 +120,11 @@ pub(super) struct Withdrawal {
 }
 
 impl Withdrawal {
-    pub fn new(market: &Market, movement: api::Movement) -> Result<Self> {
+    pub fn new(market: &Market, history: HistoryId, movement: api::Movement) -> Result<Self> {
         Ok(Self {
             status: movement.status.map(Into::into),
             is_member_frozen: movement.is_member_frozen,
-            movement: Movement::new(market, movement)?,
+            movement: Movement::new(market, history, movement)?,
         })
     }
 }

@@ -14,7 +14,7 @@ use crate::{
     error::{Error, ErrorResponse, Result},
     extract::{Body, NoFields, Path, Query},
     model::Page,
-    routes::parameters::{ReadParameters, parse_cursor, parse_limit, parse_wait},
+    routes::parameters::{ReadParameters, parse_limit, parse_wait},
 };
 
 /// How often a request that waits for a movement asks the core.
@@ -84,17 +84,18 @@ pub(super) async fn list_withdrawals(
     service: Service,
     Query(parameters): Query<WithdrawalParameters>,
 ) -> Result<Json<Page<Withdrawal>>> {
-    let (first_index, limit) = (parse_cursor(parameters.cursor.as_deref())?, parse_limit(parameters.limit)?);
+    let (first_index, limit) =
+        (service.resolve_cursor(parameters.cursor.as_deref()).await?, parse_limit(parameters.limit)?);
     let filter = MovementFilter::Withdrawals(parameters.status.map(Into::into));
     service.client.get_supply(parameters.min_height.unwrap_or(0)).await?;
     let movements = service.client.list_movements(first_index, limit as u32 + 1, filter).await?;
-    let market = service.get_market();
+    let (market, history) = (service.get_market(), service.get_history());
     Ok(Json(Page {
-        next_cursor: movements.get(limit).map(|movement| movement.index.to_string()),
+        next_cursor: movements.get(limit).map(|movement| history.format_cursor(movement.index)),
         items: movements
             .into_iter()
             .take(limit)
-            .map(|movement| Withdrawal::new(&market, movement))
+            .map(|movement| Withdrawal::new(&market, history, movement))
             .collect::<Result<_>>()?,
     }))
 }
@@ -165,7 +166,8 @@ pub(super) async fn list_movements(
     Extension(input): Extension<InputMonitor>,
     Query(parameters): Query<MovementParameters>,
 ) -> Result<Json<MovementPage>> {
-    let (first_index, limit) = (parse_cursor(parameters.cursor.as_deref())?, parse_limit(parameters.limit)?);
+    let (first_index, limit) =
+        (service.resolve_cursor(parameters.cursor.as_deref()).await?, parse_limit(parameters.limit)?);
     let wait = parse_wait(parameters.wait_ms)?;
     service.client.get_supply(parameters.min_height.unwrap_or(0)).await?;
     let read_page = || service.client.list_movements(first_index, limit as u32, MovementFilter::All);
@@ -180,9 +182,12 @@ pub(super) async fn list_movements(
         };
         input.run_until_closed(wait, poll_movements).await.transpose()?;
     }
-    let (market, next_cursor) = (service.get_market(), (first_index + movements.len() as u64).to_string());
-    let items =
-        movements.into_iter().map(|movement| Movement::new(&market, movement)).collect::<Result<_>>()?;
+    let (market, history) = (service.get_market(), service.get_history());
+    let next_cursor = history.format_cursor(first_index + movements.len() as u64);
+    let items = movements
+        .into_iter()
+        .map(|movement| Movement::new(&market, history, movement))
+        .collect::<Result<_>>()?;
     Ok(Json(MovementPage { items, next_cursor }))
 }
 

@@ -72,7 +72,7 @@ pub(super) async fn list_receipts(
     caller: Caller,
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Receipt>>> {
-    let (first_sequence, limit) = page.parse()?;
+    let (first_sequence, limit) = page.parse_in_history(&caller)?;
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
     let event_count = caller.client.get_stream_head(caller.get_member(), 0).await?.event_count;
     let read = caller.client.list_receipts(caller.get_member(), first_sequence, limit as u32);
@@ -81,7 +81,7 @@ pub(super) async fn list_receipts(
     let next_sequence = first_sequence.saturating_add(receipts.len().max(1) as u64);
     Ok(Json(Page {
         items: receipts.iter().map(|receipt| Receipt::new(caller.identity.account, receipt)).collect(),
-        next_cursor: (next_sequence < event_count).then(|| next_sequence.to_string()),
+        next_cursor: (next_sequence < event_count).then(|| caller.format_page_cursor(next_sequence)),
     }))
 }
 

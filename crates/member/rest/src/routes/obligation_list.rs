@@ -54,7 +54,10 @@ async fn read_open_page(
     parameters: &ObligationParameters,
     limit: usize,
 ) -> Result<StatusPage> {
-    let cursor = parameters.cursor.as_deref().map(decode_cursor::<ObligationCursor>).transpose()?;
+    let cursor = caller
+        .check_page_cursor(parameters.cursor.as_deref())?
+        .map(decode_cursor::<ObligationCursor>)
+        .transpose()?;
     let page = caller.client.list_obligations(caller.get_member(), cursor).await?;
     let mut selected = (page.obligations.into_iter().zip(page.cursors))
         .filter(|(obligation, _)| parameters.is_selected(obligation));
@@ -69,8 +72,8 @@ async fn read_ended_page(
     step: ObligationStep,
     limit: usize,
 ) -> Result<StatusPage> {
-    let start =
-        parameters.cursor.as_deref().map(decode_cursor::<EndedCursor>).transpose()?.unwrap_or_default();
+    let cursor = caller.check_page_cursor(parameters.cursor.as_deref())?;
+    let start = cursor.map(decode_cursor::<EndedCursor>).transpose()?.unwrap_or_default();
     let page = caller.client.list_trade_updates(caller.get_member(), start.0).await?;
     let mut entries = Vec::new();
     for update in page.obligations.iter().filter(|update| update.step == step) {
@@ -115,5 +118,5 @@ pub(super) async fn list_obligations(
     let (obligations, next_cursor) = caller.read_history(&caller.identity.member, read).await?;
     let market = caller.get_market();
     let items = obligations.iter().map(|obligation| Obligation::new(&market, obligation)).collect();
-    Ok(Json(Page { items, next_cursor }))
+    Ok(Json(Page { items, next_cursor: next_cursor.map(|position| caller.format_page_cursor(position)) }))
 }

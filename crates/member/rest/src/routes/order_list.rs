@@ -68,7 +68,8 @@ pub(super) async fn list_orders(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<Page<Order>>> {
     const PART_COUNT: usize = 3;
-    let (mut next, limit) = (Some(OrderCursor::parse(page.cursor.as_deref())?), parse_limit(page.limit)?);
+    let cursor = OrderCursor::parse(caller.check_page_cursor(page.cursor.as_deref())?)?;
+    let (mut next, limit) = (Some(cursor), parse_limit(page.limit)?);
     caller.wait_for_height(&caller.identity.member, page.min_height).await?;
     let mut items = Vec::new();
     for _ in 0..PART_COUNT {
@@ -79,5 +80,6 @@ pub(super) async fn list_orders(
         items.extend(statuses.into_iter().map(|status| Order::new(&market, status, None)));
         next = cursor;
     }
-    Ok(Json(Page { items, next_cursor: next.as_ref().map(encode_cursor) }))
+    let next_cursor = next.map(|cursor| caller.format_page_cursor(encode_cursor(&cursor)));
+    Ok(Json(Page { items, next_cursor }))
 }

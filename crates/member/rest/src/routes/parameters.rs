@@ -7,11 +7,12 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
-use vireo_protocol::wire::encode;
+use vireo_protocol::{HistoryId, PositionError, wire::encode};
 
 use crate::{
     error::{Error, Result},
     model::Page,
+    service::Service,
 };
 
 pub(crate) const MAX_PAGE_ITEMS: usize = 1000;
@@ -22,6 +23,29 @@ pub(crate) fn parse_limit(limit: Option<usize>) -> Result<usize> {
     match limit.unwrap_or(DEFAULT_PAGE_ITEMS) {
         limit @ 1..=MAX_PAGE_ITEMS => Ok(limit),
         limit => Err(Error::for_field("limit", format!("must be from 1 to {MAX_PAGE_ITEMS}, got {limit}"))),
+    }
+}
+
+impl From<PositionError> for Error {
+    fn from(error: PositionError) -> Self {
+        Self::for_field("cursor", error.to_string())
+    }
+}
+
+impl Service {
+    /// Returns the `next_cursor` for `position` in a list that the ledger's history determines.
+    pub fn format_page_cursor(&self, position: impl std::fmt::Display) -> String {
+        self.directory.borrow().lineage.current.format_cursor(position)
+    }
+
+    /// Returns the position of a [`Self::format_page_cursor`], unless a recovery has replaced its history. A caller may also
+    /// pass a position by itself, such as a `sequence`.
+    pub fn check_page_cursor<'a>(&self, cursor: Option<&'a str>) -> Result<Option<&'a str>> {
+        let Some((position, history)) = cursor.map(HistoryId::split_cursor) else { return Ok(None) };
+        if history.is_some_and(|history| history != self.directory.borrow().lineage.current) {
+            return Err(PositionError::UnknownHistory.into());
+        }
+        Ok(Some(position))
     }
 }
 
@@ -75,6 +99,11 @@ impl PageParameters {
     /// Returns the index of the page's first item, and its limit.
     pub fn parse(&self) -> Result<(u64, usize)> {
         Ok((parse_cursor(self.cursor.as_deref())?, parse_limit(self.limit)?))
+    }
+
+    /// Like [`Self::parse`], for a list whose cursors come from [`Service::format_page_cursor`].
+    pub fn parse_in_history(&self, service: &Service) -> Result<(u64, usize)> {
+        Ok((parse_cursor(service.check_page_cursor(self.cursor.as_deref())?)?, parse_limit(self.limit)?))
     }
 
     pub fn select_page<'a, S, T: ToSchema>(

@@ -97,8 +97,10 @@ pub(super) async fn list_trades(
     caller: Caller,
     Query(parameters): Query<TradeParameters>,
 ) -> Result<Json<Page<TradeReport>>> {
-    let (first_sequence, limit) =
-        (parse_cursor(parameters.cursor.as_deref())?, parse_limit(parameters.limit)?);
+    let (first_sequence, limit) = (
+        parse_cursor(caller.check_page_cursor(parameters.cursor.as_deref())?)?,
+        parse_limit(parameters.limit)?,
+    );
     caller.wait_for_height(&caller.identity.member, parameters.min_height).await?;
     let read = async {
         let page = TradePage::read(&caller, first_sequence, limit).await?;
@@ -114,7 +116,7 @@ pub(super) async fn list_trades(
         });
         Ok(Json(Page {
             items: items.collect(),
-            next_cursor: page.next_sequence.map(|sequence| sequence.to_string()),
+            next_cursor: page.next_sequence.map(|sequence| caller.format_page_cursor(sequence)),
         }))
     };
     caller.read_history(&caller.identity.member, read).await

@@ -2,8 +2,12 @@
 
 use vireo_crypto::SigningKey;
 use vireo_decision::{DecisionCore, StartError, peer::PeerMessage};
-use vireo_protocol::{ChallengeBatch, Event, Mode, Signed, Submission, rpc::SubmitStatus};
+use vireo_protocol::{
+    ChallengeBatch, Event, Mode, Signed, Submission,
+    rpc::{LedgerRequest, Query, ReadRequest, SubmitStatus},
+};
 use vireo_prover::testing::derive_test_secret;
+use vireo_runtime::{Core, Effects};
 
 use crate::fixture::*;
 
@@ -150,4 +154,26 @@ fn refuse_to_start_on_an_unknown_log_entry() {
         [vec![9]],
     );
     assert_eq!(result.err(), Some(StartError::InvalidLogEntry { entry_index: 0 }));
+}
+
+#[test]
+fn resume_the_disputes_only_from_a_ledger_that_has_the_logged_header() {
+    let mut fixture = Fixture::new(7);
+    fixture.run_for(7_000);
+    let entries = fixture.simulation.list_synced_entries(get_member_key(0)).map(<[u8]>::to_vec);
+    let (network, secret) = (&fixture.network, derive_test_secret("decision-0-0"));
+    let (configuration, market) = (network.configuration.clone(), network.market.clone());
+    let core = DecisionCore::new(configuration, market, SigningKey::from_secret(&secret), &secret, entries);
+
+    let mut effects = Effects::default();
+    core.unwrap().advance(0, &mut effects);
+
+    let names_header =
+        Vec::from_iter(effects.outbox.envelopes.iter().filter_map(|envelope| match envelope.decode() {
+            Ok(LedgerRequest::Read(request @ ReadRequest { query: Query::Records { .. }, .. })) => {
+                Some(request.held_header.is_some())
+            }
+            _ => None,
+        }));
+    assert!(!names_header.is_empty() && !names_header.contains(&false), "{names_header:?}");
 }
