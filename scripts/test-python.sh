@@ -14,6 +14,8 @@ tool_directory="$target_directory/python/bin"
 "$tool_directory/ruff" format --no-cache --check
 "$tool_directory/ruff" check --no-cache
 "$tool_directory/mypy" --cache-dir "$target_directory/mypy"
+# As in test.sh, no writeback must stall the nodes' syncs.
+sync
 cd python
 # Each process runs sandboxes of its own, which take 8 CPUs as in `.config/nextest.toml`.
 VIREO_EXECUTABLE="$target_directory/debug/vireo" no_proxy=127.0.0.1 "$tool_directory/pytest" \

@@ -14,6 +14,9 @@ done
 cargo deny --locked check bans licenses sources
 cargo clippy --locked --workspace --all-targets -- -D warnings
 cargo test --locked --workspace --doc
+cargo nextest run --locked --no-run "$@"
+# The build leaves gigabytes to write back, which would stall the syncs of the first tests' nodes for seconds.
+sync
 cargo nextest run --locked --no-fail-fast "$@"
 [ $# -gt 0 ] || scripts/test-python.sh
 [ $# -gt 0 ] || scripts/test-monitoring.sh
