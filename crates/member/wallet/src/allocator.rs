@@ -9,6 +9,8 @@
 //! It joins all of them at once, and each queue is served strictly in order, so two requests cannot deadlock.
 //! No note has two holders, and every granted note is on the ledger.
 
+mod overtaking;
+
 use std::{collections::BTreeSet, hash::Hash};
 
 use foldhash::HashMap;
@@ -85,13 +87,19 @@ struct Part {
     inputs: Vec<GroupId>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestKind {
+    Ordinary,
+    Award,
+    Exact,
+}
+
 struct Request {
     /// The order of arrival while the request is uncovered, and then the order in the queues.
     ticket: Ticket,
     state: RequestState,
     parts: Vec<Part>,
-    /// [`AWARD_PROCEEDS_MULTIPLE`] for an award, and otherwise 0.
-    proceeds_multiple: u64,
+    kind: RequestKind,
 }
 
 impl Request {
@@ -100,7 +108,7 @@ impl Request {
     }
 
     fn is_award(&self) -> bool {
-        self.proceeds_multiple > 0
+        self.kind == RequestKind::Award
     }
 
     fn has_inputs(&self) -> bool {
@@ -112,6 +120,8 @@ impl Request {
 pub struct Allocator<H> {
     pools: HashMap<AssetId, Box<NotePool<H>>>,
     requests: HashMap<H, Request>,
+    /// What each holder has announced that it pays to another account.
+    debits: HashMap<H, Need>,
     next_ticket: Ticket,
     /// The pools that [`Allocator::advance`] has yet to serve.
     changed_assets: BTreeSet<AssetId>,
@@ -119,8 +129,8 @@ pub struct Allocator<H> {
 
 impl<H> Default for Allocator<H> {
     fn default() -> Self {
-        let (pools, requests, changed_assets) = Default::default();
-        Self { pools, requests, next_ticket: 0, changed_assets }
+        let (pools, requests, debits, changed_assets) = Default::default();
+        Self { pools, requests, debits, next_ticket: 0, changed_assets }
     }
 }
 
@@ -146,11 +156,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         for holder in holders {
             // A request that had notes of only some of its assets starts again.
             if let Some(request) = self.remove_request(holder).filter(|request| !request.has_inputs()) {
-                self.insert_request(
-                    holder,
-                    request.parts.iter().map(|part| part.need),
-                    request.proceeds_multiple,
-                );
+                self.insert_request(holder, request.parts.iter().map(|part| part.need), request.kind);
             }
         }
     }
@@ -172,6 +178,18 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.pools.get(asset).map_or(0, |pool| pool.get_uncommitted_total())
     }
 
+    /// Returns the total of `asset` that [`Allocator::announce_debit`] has recorded.
+    pub fn get_debit_total(&self, asset: &AssetId) -> u128 {
+        self.pools.get(asset).map_or(0, |pool| pool.debit_total)
+    }
+
+    /// Records that `holder` is about to pay `need` to another account, until [`Allocator::release`]. It reserves nothing.
+    pub fn announce_debit(&mut self, holder: H, need: Need) {
+        self.release(holder);
+        self.pools.entry(need.asset).or_default().debit_total += u128::from(need.amount);
+        self.debits.insert(holder, need);
+    }
+
     /// Returns the amount of `asset` that is in reserved notes, and the number of all its notes.
     pub fn get_usage(&self, asset: &AssetId) -> (u128, usize) {
         let notes = self.pools.get(asset).map(|pool| &pool.notes);
@@ -182,7 +200,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     ///
     /// `needs` must be non-empty, with distinct assets. After an error, `holder` has nothing.
     pub fn request(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
-        self.start_request(holder, needs, 0)
+        self.start_request(holder, needs, RequestKind::Ordinary)
     }
 
     /// Is [`Allocator::request`] for an award, whose order has other quotes if it is insufficient.
@@ -191,21 +209,26 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// It is also insufficient once trades have spent what it needs of the holding at its arrival, and other awards have
     /// the later proceeds. Awards that outrun their proceeds would otherwise queue without bound.
     pub fn request_for_award(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
-        self.start_request(holder, needs, AWARD_PROCEEDS_MULTIPLE)
+        self.start_request(holder, needs, RequestKind::Award)
+    }
+
+    /// Is [`Allocator::request`] for notes without change, which leave the rest of the holding free. It can cost a split.
+    pub fn request_exact_notes(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
+        self.start_request(holder, needs, RequestKind::Exact)
     }
 
     fn start_request(
         &mut self,
         holder: H,
         needs: &[Need],
-        proceeds_multiple: u64,
+        kind: RequestKind,
     ) -> Result<(), InsufficientFunds> {
-        self.release(holder);
+        self.remove_request(holder);
         // An authorization needs an input of each asset that it delivers, even for an amount of zero.
         if needs.iter().any(|need| self.get_uncertified_total(&need.asset) < need.minimum.max(1).into()) {
             return Err(InsufficientFunds);
         }
-        self.insert_request(holder, needs.iter().copied(), proceeds_multiple);
+        self.insert_request(holder, needs.iter().copied(), kind);
         Ok(())
     }
 
@@ -223,8 +246,12 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                 .then_some(Part { need: *need, credited_total: 0, committed_amount, inputs })
         };
         let Some(parts) = needs.iter().map(find_part).collect() else { return false };
-        let request =
-            Request { ticket: self.take_ticket(), state: RequestState::Granted, parts, proceeds_multiple: 0 };
+        let request = Request {
+            ticket: self.take_ticket(),
+            state: RequestState::Granted,
+            parts,
+            kind: RequestKind::Ordinary,
+        };
         if request.list_inputs().len() != inputs.len() {
             return false;
         }
@@ -282,9 +309,12 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         holders.filter(|holder| self.get_state(*holder) == Some(RequestState::Granted))
     }
 
-    /// Ends the request or the reservation of `holder`, if it has one.
+    /// Ends the request or the reservation of `holder`, and its debit, if it has one.
     pub fn release(&mut self, holder: H) {
         self.remove_request(holder);
+        if let Some(need) = self.debits.remove(&holder) {
+            self.pools.entry(need.asset).or_default().debit_total -= u128::from(need.amount);
+        }
     }
 
     /// Sets whether submissions that the allocator does not know may be about to spend the account's present notes.
@@ -323,7 +353,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.pools.entry(asset).or_default()
     }
 
-    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>, proceeds_multiple: u64) {
+    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>, kind: RequestKind) {
         let ticket = self.take_ticket();
         let create_part = |need: Need| {
             let (pool, minimum) = (self.update_pool(need.asset), need.minimum.max(1));
@@ -332,8 +362,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
             Part { need, credited_total: pool.get_credited_total(), committed_amount: 0, inputs: Vec::new() }
         };
         let parts = needs.map(create_part).collect();
-        self.requests
-            .insert(holder, Request { ticket, state: RequestState::Uncovered, parts, proceeds_multiple });
+        self.requests.insert(holder, Request { ticket, state: RequestState::Uncovered, parts, kind });
     }
 
     fn remove_request(&mut self, holder: H) -> Option<Request> {
@@ -364,15 +393,16 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// Queues or ends the uncovered requests for `asset` that can be, oldest first.
     fn admit_requests(&mut self, asset: AssetId, allocations: &mut Vec<Allocation<H>>) {
         for holder in self.pools.entry(asset).or_default().take_unchecked_holders() {
-            let Request { ticket, parts, proceeds_multiple, .. } = &self.requests[&holder];
+            let Request { ticket, parts, kind, .. } = &self.requests[&holder];
+            let proceeds_multiple = if *kind == RequestKind::Award { AWARD_PROCEEDS_MULTIPLE } else { 0 };
             let list_parts = || parts.iter().map(|part| (part, &self.pools[&part.need.asset]));
             let is_insufficient = list_parts().any(|(Part { need, credited_total, .. }, pool)| {
                 pool.get_uncertified_total() < need.minimum.into()
-                    || (*proceeds_multiple > 0 && pool.is_sold_out(need.minimum, *credited_total))
+                    || (*kind == RequestKind::Award && pool.is_sold_out(need.minimum, *credited_total))
             });
             let is_admitted = list_parts().all(|(Part { need, credited_total, .. }, pool)| {
                 let later_proceeds = pool.get_credited_total() - credited_total;
-                let margin = later_proceeds.min(u128::from(need.amount) * u128::from(*proceeds_multiple));
+                let margin = later_proceeds.min(u128::from(need.amount) * u128::from(proceeds_multiple));
                 // Without the second case, later requests that never trade could overtake it for ever.
                 pool.is_covered(need, margin) || !pool.has_commitment_before(*ticket)
             });
@@ -399,6 +429,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                 holder,
                 minimum: need.minimum,
                 amount: need.amount,
+                is_exact: request.kind == RequestKind::Exact,
                 max_input_count: (MAX_INPUT_NOTES / asset_count).max(1),
             };
             pool.add_waiter(ticket, waiter);

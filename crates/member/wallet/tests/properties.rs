@@ -28,6 +28,8 @@ struct Model {
     grants: BTreeMap<u32, (Vec<Need>, Vec<GroupId>, bool)>,
     splits: Vec<(SplitId, AssetId, Vec<GroupId>, Vec<u64>)>,
     insufficient_count: usize,
+    /// Whether some orders need exact notes, and some awards overtake orders.
+    has_starved_awards: bool,
 }
 
 impl Model {
@@ -46,6 +48,7 @@ impl Model {
             grants,
             splits,
             insufficient_count: 0,
+            has_starved_awards: false,
         };
         for (asset, count) in ASSETS.into_iter().zip(note_counts) {
             model.apply_event(&[], vec![(asset, holding / count); count as usize]);
@@ -87,8 +90,11 @@ impl Model {
             Need { asset, minimum: amount - amount / 10 * self.rng.random_range(0..2), amount }
         };
         let needs: Vec<_> = assets.iter().map(create_need).collect();
-        let request =
-            if holder.is_multiple_of(2) { Allocator::request } else { Allocator::request_for_award };
+        let request = match holder % 8 {
+            0 if self.has_starved_awards => Allocator::request_exact_notes,
+            0 | 2 | 4 | 6 => Allocator::request,
+            _ => Allocator::request_for_award,
+        };
         if request(&mut self.allocator, holder, &needs).is_ok() {
             let add_bound = |need: Need| {
                 let total = self.allocator.get_uncertified_total(&need.asset);
@@ -127,6 +133,11 @@ impl Model {
                 self.apply_event(&[], proceeds.collect());
             }
             self.allocator.release(holder);
+        }
+        if self.has_starved_awards
+            && let Some((&holder, needs)) = self.waiting_needs.iter().find(|(holder, _)| *holder % 16 == 1)
+        {
+            self.allocator.overtake_holders(needs[0].0.asset, &[holder], |other| other.is_multiple_of(2));
         }
         self.allocator.advance().into_iter().for_each(|allocation| self.check_allocation(allocation));
     }
@@ -194,10 +205,11 @@ impl Model {
 #[test]
 fn answer_every_request_with_exclusive_and_sufficient_notes_or_a_justified_shortfall() {
     let mut insufficient_count = 0;
-    for seed in 0..180 {
+    for seed in 0..270 {
         let holding = [3_000, MAX_AMOUNT][seed as usize % 2];
         let (trade_probability, has_proceeds) = [(0.0, false), (0.5, false), (0.9, true)][seed as usize % 3];
         let mut model = Model::new(seed, holding, [1, 5, 1_500]);
+        model.has_starved_awards = seed >= 180;
         let max_amount = holding / [2, 8, 64][seed as usize / 6 % 3];
         for holder in 0..100 {
             model.add_request(holder, max_amount);

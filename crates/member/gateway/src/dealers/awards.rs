@@ -173,7 +173,7 @@ impl Dealers {
                 FundingAction::CountFailedMatch(member, pair) => {
                     self.client_limits.record_failed_award(context.now_ms, member, pair)
                 }
-                FundingAction::YieldNotes(holding) => self.starved_assets.push(holding),
+                FundingAction::YieldNotes(holding, holders) => self.starved_assets.push((holding, holders)),
             }
         }
     }

@@ -91,8 +91,8 @@ pub(super) enum FundingAction {
     Distrust(Pair),
     /// The member has made the dealer hold notes for the client without a trade.
     CountFailedMatch(PublicKey, Pair),
-    /// The dealer's own orders must yield their notes of this asset.
-    YieldNotes(Holding),
+    /// The dealer's own orders must yield their notes of this asset to these awards.
+    YieldNotes(Holding, Vec<Holder>),
 }
 
 #[derive(Default)]
@@ -115,9 +115,11 @@ fn covers_legs(held: &[(AssetId, u64)], legs: &[(AssetId, u64)]) -> bool {
         && legs.iter().all(|(asset, amount)| held.iter().any(|leg| leg.0 == *asset && leg.1 >= *amount))
 }
 
-/// Returns the amount of `asset` that `dealer` may quote against: its settled total less its certified trades.
+/// Returns the amount of `asset` that `dealer` may quote against: its settled total less its certified trades and its
+/// payments in progress.
 pub(super) fn get_quotable_total(accounts: &Accounts, dealer: AccountIndex, asset: &AssetId) -> u128 {
-    accounts[dealer].get_funds().allocator.get_uncertified_total(asset)
+    let allocator = &accounts[dealer].get_funds().allocator;
+    allocator.get_uncertified_total(asset).saturating_sub(allocator.get_debit_total(asset))
 }
 
 impl Reservation {
@@ -179,8 +181,9 @@ impl Reservations {
             get_quotable_total(accounts, dealer, asset) < (*amount).max(1).into()
         };
         let Some((asset, amount)) = legs.iter().find(is_short) else { return true };
+        let allocator = &accounts[dealer].get_funds().allocator;
         if !self.reservations.is_empty()
-            && accounts[dealer].get_funds().allocator.get_total(asset) >= (*amount).into()
+            && allocator.get_total(asset) >= u128::from(*amount) + allocator.get_debit_total(asset)
         {
             self.exhausted_holdings.insert((dealer, *asset));
         }
@@ -406,8 +409,8 @@ impl Reservations {
     /// confirmed award.
     fn check_waiting_awards(&mut self, now_ms: u64) -> BTreeMap<Holding, BTreeSet<Option<PublicKey>>> {
         let (mut waiting_members, mut starved_holdings) =
-            (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-        for reservation in self.reservations.values_mut() {
+            (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for (&id, reservation) in &mut self.reservations {
             let Hold::Waiting { since_ms, yield_ms } = reservation.hold else { continue };
             for holding in reservation.list_holdings().filter(|_| now_ms >= since_ms + TIMELY_FUNDING_MS) {
                 waiting_members
@@ -416,11 +419,17 @@ impl Reservations {
                     .insert((!reservation.is_confirmed).then_some(reservation.member));
             }
             if now_ms >= yield_ms {
-                starved_holdings.extend(reservation.list_holdings());
+                for holding in reservation.list_holdings() {
+                    starved_holdings.entry(holding).or_default().push(Holder::Quote(id));
+                }
                 reservation.hold = Hold::Waiting { since_ms, yield_ms: now_ms + AWARD_TIMEOUT_MS };
             }
         }
-        self.actions.extend(starved_holdings.into_iter().map(FundingAction::YieldNotes));
+        self.actions.extend(
+            starved_holdings
+                .into_iter()
+                .map(|(holding, holders)| FundingAction::YieldNotes(holding, holders)),
+        );
         waiting_members
     }
 

@@ -25,12 +25,12 @@ mod signing;
 mod timeouts;
 mod win_reports;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use client_limits::ClientLimits;
 pub(crate) use controls::{get_controls, set_limits};
 use digest_index::DigestIndex;
-use funding::Reservations;
+use funding::{Holding, Reservations};
 use job_queue::JobQueue;
 use latest_block::LatestBlock;
 use open_quotes::OpenQuotes;
@@ -48,7 +48,11 @@ use vireo_protocol::AssetId;
 use vireo_rounds::RoundQueues;
 use vireo_runtime::Budgets;
 
-use crate::{accounts::AccountIndex, context::Context, quote_records::InboundQuoteRequest};
+use crate::{
+    accounts::{AccountIndex, Holder},
+    context::Context,
+    quote_records::InboundQuoteRequest,
+};
 
 #[derive(Default)]
 pub(crate) struct Dealers {
@@ -63,8 +67,8 @@ pub(crate) struct Dealers {
     /// The funded quotes of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
     reservations: Reservations,
-    /// The holdings whose notes the dealers' own orders must yield.
-    starved_assets: Vec<(AccountIndex, AssetId)>,
+    /// The holdings whose notes the dealers' own orders must yield, each with its waiting awards.
+    starved_assets: Vec<(Holding, Vec<Holder>)>,
     yield_timers: credit::YieldTimers,
     signing_rounds: SigningRounds,
     /// With their order digests.
@@ -141,7 +145,20 @@ impl Dealers {
     }
 
     /// Returns each holding for which an award has waited so long that its dealer's own orders must yield their notes.
-    pub fn take_starved_assets(&mut self) -> Vec<(AccountIndex, AssetId)> {
+    pub fn take_starved_assets(&mut self) -> Vec<(Holding, Vec<Holder>)> {
         std::mem::take(&mut self.starved_assets)
+    }
+
+    /// Returns what each quote of `dealer` that can still trade delivers of each asset, with its request's arrival time.
+    pub fn list_open_legs(&self, dealer: AccountIndex) -> BTreeMap<AssetId, Vec<(u64, u64)>> {
+        let mut legs = BTreeMap::<_, Vec<_>>::new();
+        for key in self.quotes.list_keys(|key, open| key.1 == dealer && open.can_spend_notes()) {
+            let open = &self.quotes[&key];
+            let open_legs = open.get_answer().and_then(|answer| open.compute_legs(&answer.prices));
+            for (asset, amount) in open_legs.into_iter().flatten() {
+                legs.entry(asset).or_default().push((open.times.received_ms.unwrap_or(0), amount));
+            }
+        }
+        legs
     }
 }

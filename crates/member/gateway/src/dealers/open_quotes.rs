@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     accounts::{AccountIndex, ReservationId},
-    api::OrderAlias,
+    api::{OrderAlias, QuoteState},
     context::Caller,
     quote_records::{Answer, AnswerRecord, FundingRecord, QuoteKey, RequestId},
 };
@@ -106,6 +106,14 @@ impl OpenQuote {
 
     pub fn get_quote(&self) -> Option<&Quote> {
         self.answered.as_ref()?.response.as_quote()
+    }
+
+    /// Returns whether the answer is a quote that can still trade on the dealer's notes.
+    pub fn can_spend_notes(&self) -> bool {
+        use Stage::*;
+        matches!(self.stage, Responding | Quoted | Reserving | Funding | Funded)
+            && !self.get_order().is_netted
+            && self.get_answer().is_some_and(|answer| answer.state == QuoteState::Sent)
     }
 
     /// Returns how much of each asset the dealer delivers at `prices`, or `None` if the cash is out of range.

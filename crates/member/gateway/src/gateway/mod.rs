@@ -472,8 +472,11 @@ impl GatewayCore {
         self.waiting_orders.expire_announcements(self.context.now_ms, self.context.complete_account_count);
         self.event_cache.advance(self.context.now_ms, &self.context.log);
         self.dealers.prepare_round(&mut self.context);
-        for (account, asset) in self.dealers.take_starved_assets() {
-            self.orders.yield_notes(&mut self.context, account, asset);
+        let starved_payments = self
+            .payments
+            .review_note_requests(&mut self.context, |dealer| self.dealers.list_open_legs(dealer));
+        for (holding, holders) in self.dealers.take_starved_assets().into_iter().chain(starved_payments) {
+            self.orders.yield_notes(&mut self.context, holding, &holders);
         }
         for (account, counterparty) in self.dealers.take_starved_pairs(&self.context) {
             self.orders.yield_credit(&mut self.context, account, counterparty);

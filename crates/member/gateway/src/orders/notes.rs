@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use vireo_market::timing::MAX_YIELD_DELAY_MS;
 use vireo_protocol::{AssetId, Nullifier, list_input_assets};
-use vireo_wallet::{GroupId, Need};
+use vireo_wallet::{Allocator, GroupId, Need};
 
 use super::{Orders, funding::compute_needs, order_state::Phase, terms::validate_hosted_order};
 use crate::{
@@ -40,6 +40,11 @@ impl Orders {
         }
         let (account, needs) = (order.account, compute_needs(&context.market, &order.stored.order, &limits));
         let has_inputs = !order.progress.inputs.is_empty();
+        let request_notes = if order.progress.needs_exact_notes {
+            Allocator::request_exact_notes
+        } else {
+            Allocator::request
+        };
         self.orders.entry(nullifier).and_modify(|order| order.limits = limits);
         if has_inputs && self.reserve_inputs(context, nullifier) {
             if self.do_inputs_cover(context, nullifier, &needs) {
@@ -52,7 +57,9 @@ impl Orders {
         self.update_order(context, nullifier, |progress, inputs| {
             progress.request_notes(inputs.conditions.now_ms)
         });
-        if context.accounts.update_allocator(account).request(Holder::Order(nullifier), &needs).is_err() {
+        if request_notes(context.accounts.update_allocator(account), Holder::Order(nullifier), &needs)
+            .is_err()
+        {
             self.fail_order(context, nullifier, Failure::Unfunded);
         }
     }
@@ -68,15 +75,32 @@ impl Orders {
         self.start_attempt(context, nullifier);
     }
 
-    /// Makes the orders of a dealer's `account` give up their notes of `asset`, for which one of its awards waits.
+    /// Serves the awards or payments `starved_holders` before the orders of `account`, which give up their notes of `asset`
+    /// if necessary.
     ///
-    /// Two dealers that order from each other could otherwise each hold the notes that the other's order needs.
-    pub fn yield_notes(&mut self, context: &mut Context, account: AccountIndex, asset: AssetId) {
-        let holders = context.accounts[account].get_funds().allocator.list_uncertified_holders(&asset);
-        for holder in Vec::from_iter(holders) {
-            if let Holder::Order(nullifier) = holder {
+    /// Two dealers that order from each other could otherwise each hold the notes that the other's order needs, and a
+    /// payment would wait for a failed venue. Unlike an award, a payment can wait for an order's first attempt.
+    pub fn yield_notes(
+        &mut self,
+        context: &mut Context,
+        (account, asset): (AccountIndex, AssetId),
+        starved_holders: &[Holder],
+    ) {
+        let has_award = starved_holders.iter().any(|holder| matches!(holder, Holder::Quote(_)));
+        let is_order = |holder: &Holder| matches!(holder, Holder::Order(_));
+        let allocator = context.accounts.update_allocator(account);
+        // A backlog of payments depends on no venue, and must not keep overtaking an order.
+        if !has_award && !allocator.list_uncertified_holders(&asset).any(|holder| is_order(&holder)) {
+            return;
+        }
+        for holder in allocator.overtake_holders(asset, starved_holders, is_order) {
+            if let Holder::Order(nullifier) = holder
+                && let Some(order) = self.orders.get(&nullifier)
+                && (has_award || order.stored.attempt_count > 1 || !order.progress.is_auction_open())
+            {
                 let delay_ms = context.rng.random_range(1..=MAX_YIELD_DELAY_MS);
                 self.update_order(context, nullifier, |progress, inputs| {
+                    progress.needs_exact_notes = true;
                     progress.yield_notes(inputs.conditions.now_ms, delay_ms, inputs.get_link_status)
                 });
             }

@@ -168,6 +168,8 @@ pub(super) struct Progress {
     pub phase: Phase,
     /// The notes that the order holds.
     pub inputs: Vec<GroupId>,
+    /// Whether it has kept an award or a payment from its notes. It then holds no more than it needs.
+    pub needs_exact_notes: bool,
     /// The dealers against which a netted order holds credit.
     pub credit_dealers: Vec<PublicKey>,
     /// Those that have been sent on `inputs` and have not expired, oldest first.
@@ -183,6 +185,7 @@ impl Progress {
         Self {
             phase: Phase::Restored,
             inputs: Vec::new(),
+            needs_exact_notes: false,
             credit_dealers: Vec::new(),
             attempts: Vec::new(),
             restored_expiry_ms: None,

@@ -5,6 +5,7 @@
 
 mod applied;
 mod issuer_call;
+mod note_requests;
 mod operation;
 
 use std::{
@@ -20,7 +21,7 @@ use vireo_protocol::{
     compute_payment_nullifier,
 };
 use vireo_prover::PaymentError;
-use vireo_wallet::{GroupId, Need, SplitId};
+use vireo_wallet::{GroupId, SplitId};
 
 pub(crate) use self::applied::{PaymentRequest, SentPayment, create_payment_update};
 use self::{
@@ -52,6 +53,8 @@ pub(crate) struct Payments {
     earlier_expiry_ms: Option<u64>,
     /// The latest [`MAX_OPERATIONS`] refused calls, so that a late copy of one does not start its payment again.
     refused_calls: VecDeque<(Caller, Nullifier, ApiError)>,
+    /// Whether a block or a deferred request has arrived since [`Self::review_note_requests`].
+    is_review_due: bool,
 }
 
 /// Returns the position in its account's stream of the applied payment `payment_id`.
@@ -304,6 +307,7 @@ impl Payments {
     /// Retries the operations whose attempts or issuer calls have expired, and sends the refusals that are now final.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         let earlier_expiry_ms = *self.earlier_expiry_ms.get_or_insert(ledger_time_ms + ATTEMPT_LIFETIME_MS);
+        self.is_review_due = true;
         let (mut expired_operations, mut refusals) = (Vec::new(), Vec::new());
         for (&nullifier, operation @ Operation { attempt, issuer_call, refusal, .. }) in &self.operations {
             if attempt.as_ref().is_some_and(|attempt| attempt.expiry_ms <= ledger_time_ms)
@@ -390,7 +394,7 @@ impl Payments {
     fn retry_operation(&mut self, context: &mut Context, nullifier: &Nullifier) {
         let Some(operation) = self.operations.get_mut(nullifier) else { return };
         let silent_issuer = operation.issuer_call.take();
-        operation.attempt = None;
+        (operation.attempt, operation.note_request) = (None, None);
         operation.attempt_count += 1;
         context.accounts.update_allocator(operation.request.account).release(Holder::Payment(*nullifier));
         match operation.request.purpose {
@@ -424,16 +428,6 @@ impl Payments {
         }
     }
 
-    fn request_notes(&mut self, context: &mut Context, nullifier: &Nullifier) {
-        let request = &self.operations[nullifier].request;
-        let Purpose::Payment { asset, ref amounts, .. } = request.purpose else { return };
-        let needs = [Need::new(asset, amounts.iter().sum())];
-        let allocator = context.accounts.update_allocator(request.account);
-        if allocator.request(Holder::Payment(*nullifier), &needs).is_err() {
-            self.handle_insufficient(context, nullifier);
-        }
-    }
-
     /// Reports that nothing moved, once an attempt that an earlier process signed for the same id cannot apply.
     fn refuse_operation(
         &mut self,
@@ -447,7 +441,7 @@ impl Payments {
         if operation.is_pool_split() || have_earlier_attempts_expired(context, self.earlier_expiry_ms) {
             return self.finish_operation(context, nullifier, Err(error));
         }
-        (operation.attempt, operation.refusal) = (None, Some(error));
+        (operation.attempt, operation.note_request, operation.refusal) = (None, None, Some(error));
         context.accounts.update_allocator(operation.request.account).release(Holder::Payment(*nullifier));
     }
 

@@ -14,7 +14,7 @@ use vireo_prover::{
 use vireo_runtime::Priority;
 use vireo_wallet::{GroupId, SplitId};
 
-use super::{applied::PaymentRequest, issuer_call::PendingIssuerCall};
+use super::{applied::PaymentRequest, issuer_call::PendingIssuerCall, note_requests::NoteRequest};
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, NewPayment, PaymentAction},
@@ -56,14 +56,15 @@ pub(super) struct Operation {
     /// `None` while the operation waits for its issuer's probe or for notes.
     pub attempt: Option<Attempt>,
     pub issuer_call: Option<PendingIssuerCall>,
+    pub note_request: Option<NoteRequest>,
     /// The reply once no attempt of an earlier process can apply.
     pub refusal: Option<ApiError>,
 }
 
 impl Operation {
     pub fn new(request: PaymentRequest, tag: Digest) -> Self {
-        let (callers, attempt, issuer_call, refusal) = Default::default();
-        Self { request, tag, callers, attempt_count: 0, attempt, issuer_call, refusal }
+        let (callers, attempt, issuer_call, note_request, refusal) = Default::default();
+        Self { request, tag, callers, attempt_count: 0, attempt, issuer_call, note_request, refusal }
     }
 
     pub fn is_pool_split(&self) -> bool {

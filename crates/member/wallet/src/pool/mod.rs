@@ -30,6 +30,8 @@ pub(crate) struct Waiter<H> {
     pub holder: H,
     pub minimum: u64,
     pub amount: u64,
+    /// Whether it takes only notes that total `amount`.
+    pub is_exact: bool,
     pub max_input_count: usize,
 }
 
@@ -47,6 +49,8 @@ pub(crate) enum PoolOutcome<H> {
 
 pub(crate) struct NotePool<H> {
     pub notes: NoteSet<H>,
+    /// What payments are about to pay to other accounts, whether or not they have requested notes.
+    pub debit_total: u128,
     pub uncovered_holders: BTreeMap<Ticket, H>,
     /// The keys of `uncovered_holders` below this were checked after the latest event, certificate and release.
     unchecked_ticket: Ticket,
@@ -76,6 +80,7 @@ impl<H> Default for NotePool<H> {
     fn default() -> Self {
         Self {
             notes: NoteSet::default(),
+            debit_total: 0,
             uncovered_holders: BTreeMap::new(),
             unchecked_ticket: 0,
             committed_holders: BTreeMap::new(),
@@ -153,6 +158,15 @@ impl<H: Copy> NotePool<H> {
         u128::from(self.compute_commitment(need)) + margin <= self.get_uncommitted_total()
     }
 
+    pub fn covers_commitments(&self) -> bool {
+        self.committed_total <= self.notes.get_total()
+    }
+
+    /// Returns what the waiters up to `last_ticket` need of the free notes.
+    pub fn sum_waiting_amounts(&self, last_ticket: Ticket) -> u128 {
+        self.waiters.range(..=last_ticket).map(|(_, waiter)| u128::from(self.cap_amount(waiter.amount))).sum()
+    }
+
     pub fn has_commitment_before(&self, ticket: Ticket) -> bool {
         self.committed_holders.first_key_value().is_some_and(|(first, _)| *first < ticket)
     }
@@ -201,7 +215,8 @@ impl<H: Copy> NotePool<H> {
             } else if self.notes.get_free_total() < amount.into() {
                 return;
             } else if let Some(inputs) = self.notes.select_best_fit(amount, waiter.max_input_count) {
-                outcomes.push(self.grant_notes(waiter, inputs));
+                let outcome = self.split_off_change(ticket, waiter, &inputs);
+                outcomes.push(outcome.unwrap_or_else(|| self.grant_notes(waiter, inputs)));
             } else {
                 return outcomes.push(self.merge_notes(amount));
             }
@@ -225,6 +240,7 @@ impl<H: Copy> NotePool<H> {
     /// Serves the first waiters, before a split takes the large notes, as long as their change is too small to be split.
     fn grant_fitting_notes(&mut self, outcomes: &mut Vec<PoolOutcome<H>>) {
         while let Some((&ticket, &waiter)) = self.waiters.first_key_value()
+            && !waiter.is_exact
             && self.get_uncertified_total() >= waiter.minimum.into()
             && let Some(max_change) = self.compute_split_threshold()
             && let Some(inputs) = self.notes.select_close_fit(
@@ -260,7 +276,10 @@ impl<H: Copy> NotePool<H> {
         let owner = Owner::Holder(waiter.holder);
         self.notes.hold(&inputs, owner);
         for surplus_count in SURPLUS_NOTE_COUNTS {
-            if self.count_surplus_notes(surplus_count) == 0 || inputs.len() >= waiter.max_input_count {
+            if waiter.is_exact
+                || self.count_surplus_notes(surplus_count) == 0
+                || inputs.len() >= waiter.max_input_count
+            {
                 break;
             }
             let (amount, group) = self.notes.find_covering_note(0).expect("a note is free");

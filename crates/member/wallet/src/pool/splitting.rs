@@ -2,7 +2,7 @@
 
 use vireo_protocol::limits::MAX_INPUT_NOTES;
 
-use super::{NotePool, Owner, PoolOutcome, Ticket};
+use super::{NotePool, Owner, PoolOutcome, Ticket, Waiter};
 use crate::{GroupId, deposit::divide_evenly};
 
 /// The target number of notes for each request that is queued or holds notes.
@@ -50,6 +50,20 @@ impl<H: Copy> NotePool<H> {
     pub(super) fn merge_notes(&mut self, amount: u64) -> PoolOutcome<H> {
         let (inputs, total) = collect_inputs(self.notes.list_free_notes(), amount.into());
         self.start_split(Split { inputs, tickets: Vec::new() }, vec![total])
+    }
+
+    /// Splits `inputs` into the amount of an exact `waiter` and their change. Returns `None` if it can take them as they are.
+    pub(super) fn split_off_change(
+        &mut self,
+        ticket: Ticket,
+        waiter: Waiter<H>,
+        inputs: &[GroupId],
+    ) -> Option<PoolOutcome<H>> {
+        let total = u64::try_from(waiter.is_exact.then(|| self.notes.sum_amounts(inputs))?).ok()?;
+        let change = total.checked_sub(waiter.amount).filter(|change| *change > 0)?;
+        self.split_waiters.insert(ticket, waiter);
+        let split = Split { inputs: inputs.to_vec(), tickets: vec![ticket] };
+        Some(self.start_split(split, vec![waiter.amount, change]))
     }
 
     /// Pays the free suspect notes to their own account before any waiter can get them.
@@ -118,7 +132,7 @@ impl<H: Copy> NotePool<H> {
         let free_total = self.notes.get_free_total() - u128::from(input_total);
         let mut waiting_total: u128 = self.waiters.values().map(|waiter| u128::from(waiter.amount)).sum();
         let (mut tickets, mut amounts, mut remainder) = (Vec::new(), Vec::new(), input_total);
-        let is_covered = self.committed_total <= self.notes.get_total();
+        let is_covered = self.covers_commitments();
         let waiters = self.waiters.iter().filter(|(_, waiter)| is_covered && waiter.has_single_asset());
         let mut waiters: Vec<_> = waiters.map(|(ticket, waiter)| (waiter.amount, *ticket)).collect();
         waiters.sort_unstable();

@@ -1,0 +1,156 @@
+//! A member's awards, orders and payments share one holding.
+
+use vireo_gateway::api::*;
+use vireo_protocol::{Mode, Side};
+use vireo_prover::testing::BOND_ID;
+
+use crate::{deadlines::create_long_order, fixture::*};
+
+/// It quotes the best price.
+const DEALER: &str = DEALERS[1];
+const HOLDING: u64 = 10 * MILLION;
+
+fn start_bond_transfer(fixture: &mut Fixture, member: &'static str, payment_id: &str, amount: u64) -> u64 {
+    let action = PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount };
+    let (payment_id, asset) = (payment_id.to_owned(), BOND_ID.parse().unwrap());
+    let payment = NewPayment { payment_id, asset, action, reference: String::new() };
+    fixture.start_call(member, Call::SubmitPayment { member: parse_member(member), payment })
+}
+
+/// Starts a sale of `member` to `DEALERS[0]`.
+fn start_sale(fixture: &mut Fixture, member: &'static str, order_id: &str, quantity: u64) {
+    let mut order = NewOrder { dealers: vec![parse_member(DEALERS[0])], ..create_long_order(order_id) };
+    (order.lines[0].side, order.lines[0].quantity) = (Side::Sell, quantity);
+    fixture.send_call(member, Call::SubmitOrder { member: parse_member(member), order }).unwrap();
+}
+
+fn list_request_ids(fixture: &Fixture, dealer: &str, reference: &str) -> Vec<vireo_crypto::Digest> {
+    let events = fixture.events.iter().filter(|event| event.member.as_str() == dealer);
+    let request_ids = events.filter_map(|event| match &event.kind {
+        EventKind::Request(request) if request.reference == reference => Some(request.request_id),
+        _ => None,
+    });
+    request_ids.collect()
+}
+
+/// Makes `DEALERS[0]` quote for request number `index` of the order `reference`.
+fn answer_request(fixture: &mut Fixture, reference: &str, index: usize) {
+    fixture.run_until(|fixture| list_request_ids(fixture, DEALERS[0], reference).len() > index);
+    let request_id = list_request_ids(fixture, DEALERS[0], reference)[index];
+    let (member, prices) = (parse_member(DEALERS[0]), vec![fixture.get_bond().parse_price("99.75").unwrap()]);
+    _ = fixture.send_call(DEALERS[0], Call::Quote { member, request_id, prices, lifetime_ms: None });
+}
+
+#[test]
+fn keep_a_sent_quote_fundable_while_its_dealer_transfers_the_holding() {
+    for (amount, is_transfer_covered) in [(HOLDING, false), (HOLDING - MILLION, true)] {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.prices.remove(DEALERS[0]);
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.run_until(|fixture| fixture.has_reply(&Reply::Quote(QuoteState::Sent)));
+
+        let call_id = start_bond_transfer(&mut fixture, DEALER, "t", amount);
+        fixture.run_for(600);
+        assert_eq!(fixture.take_reply(call_id).is_some(), is_transfer_covered, "amount {amount}");
+        answer_request(&mut fixture, "a", 0);
+
+        fixture.wait_for_settlement("a", DEALER);
+        if !is_transfer_covered {
+            assert_eq!(fixture.wait_for_reply(call_id).unwrap_err().code, ErrorCode::InsufficientFunds);
+        }
+    }
+}
+
+#[test]
+fn apply_a_waiting_transfer_after_the_earlier_quotes_and_sign_no_later_one_against_it() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.prices.insert(DEALER, "100");
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    let call_id = start_bond_transfer(&mut fixture, DEALER, "t", HOLDING);
+    fixture.run_for(100);
+    fixture.prices.insert(DEALER, "99");
+
+    fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("b", DEALERS[0]);
+    assert!(fixture.has_reply(&Reply::Quote(QuoteState::Declined(DeclineReason::Insufficient))));
+    assert!(fixture.take_reply(call_id).is_none(), "the transfer has preceded the end of the first quote");
+    assert!(matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_))));
+    assert_eq!(fixture.list_quote_states(DEALER), [QuoteState::Lost]);
+}
+
+#[test]
+fn fund_an_award_before_its_dealers_queued_orders() {
+    for quantity in [HOLDING, HOLDING / 2] {
+        let mut fixture = Fixture::new_funded(3);
+        fixture.prices.remove(DEALERS[0]);
+        (0..16).for_each(|index| start_sale(&mut fixture, DEALER, &format!("own-{index}"), quantity));
+
+        fixture.submit_order(&create_order("a", 6 * MILLION, Mode::Proven)).unwrap();
+        answer_request(&mut fixture, "a", 0);
+
+        fixture.wait_for_settlement("a", DEALER);
+        assert_eq!(list_request_ids(&fixture, DEALER, "a").len(), 1, "quantity {quantity}");
+    }
+}
+
+#[test]
+fn repeat_a_dealers_own_order_only_once_for_awards_that_the_holding_covers_beside_it() {
+    for (amounts, quantity) in [(&[HOLDING][..], HOLDING / 100), (&[HOLDING / 5; 5], HOLDING / 10 * 9)] {
+        let mut fixture = Fixture::with_quote_timeout(4, 20_000);
+        fixture.deposit_notes(CLIENT, "USD", &[MILLION]);
+        fixture.deposit_notes(DEALERS[0], "USD", &[2 * HOLDING]);
+        fixture.deposit_notes(DEALER, BOND_ID, amounts);
+        fixture.prices.remove(DEALERS[0]);
+        start_sale(&mut fixture, DEALER, "own", quantity);
+
+        for order_id in ["a", "b", "c"] {
+            let order = create_order(order_id, MILLION / 100, Mode::Proven);
+            fixture.submit_order(&NewOrder { dealers: vec![parse_member(DEALER)], ..order }).unwrap();
+            fixture.wait_for_settlement(order_id, DEALER);
+            fixture.run_for(2_000);
+        }
+
+        assert_eq!(list_request_ids(&fixture, DEALERS[0], "own").len(), 2, "quantity {quantity}");
+        answer_request(&mut fixture, "own", 1);
+        fixture.wait_for_settlement("own", DEALERS[0]);
+    }
+}
+
+#[test]
+fn apply_a_transfer_that_the_holding_covers_beside_orders_that_wait_for_a_failed_venue() {
+    for (amounts, quantities, timeout_ms) in
+        [(&[HOLDING / 4; 4][..], &[MILLION, 8 * MILLION][..], 2_500), (&[HOLDING], &[MILLION], 12_000)]
+    {
+        let mut fixture = Fixture::new(5);
+        fixture.deposit_notes(CLIENT, BOND_ID, amounts);
+        fixture.set_venues_paused(true);
+        for quantity in quantities {
+            start_sale(&mut fixture, CLIENT, &quantity.to_string(), *quantity);
+        }
+
+        let call_id = start_bond_transfer(&mut fixture, CLIENT, "t", 1_000);
+        fixture.run_for(timeout_ms);
+
+        let reply = fixture.take_reply(call_id);
+        assert!(matches!(reply, Some(Ok(Reply::Receipt(_)))), "quantities {quantities:?}: {reply:?}");
+    }
+}
+
+#[test]
+fn cancel_no_first_auction_for_a_transfer() {
+    let mut fixture = Fixture::with_quote_timeout(6, 10_000);
+    fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
+    fixture.deposit_notes(DEALERS[0], "USD", &[HOLDING]);
+    fixture.prices.clear();
+    start_sale(&mut fixture, CLIENT, "a", MILLION);
+    let call_id = start_bond_transfer(&mut fixture, CLIENT, "t", 1_000);
+    fixture.run_for(8_000);
+
+    answer_request(&mut fixture, "a", 0);
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+    assert_eq!(list_request_ids(&fixture, DEALERS[0], "a").len(), 1);
+    assert!(matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_))));
+}
