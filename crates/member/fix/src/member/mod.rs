@@ -121,6 +121,7 @@ impl MemberRecords {
 
 impl Member {
     pub fn new(index: usize, identity: Arc<Identity>, records: Option<MemberRecords>) -> Self {
+        identity.set_session_expected(records.is_some());
         let MemberRecords { mut session, mut orders, trades, mut queries } =
             records.unwrap_or_else(|| MemberRecords::new(&identity.member));
         session.finish_restoring();
@@ -159,6 +160,7 @@ impl Member {
         self.session.log_on(context, id, logon);
         self.start_requested_replay();
         if self.session.get_connection().is_some() {
+            self.identity.set_session_expected(false);
             self.trades.record_logon(context, &self.identity.member);
             self.forward_undelivered_requests(context);
         }

@@ -217,6 +217,24 @@ fn forward_a_request_from_the_catch_up_of_a_gateway_with_an_open_order() {
 }
 
 #[test]
+fn expect_a_stored_session_from_a_restart_until_its_logon() {
+    let mut fixture = Fixture::new();
+    let list_expected_members = |fixture: &Fixture| {
+        let identities = fixture.config.credentials.list_identities().iter();
+        let expected = identities.filter(|identity| identity.is_session_expected());
+        Vec::from_iter(expected.map(|identity| identity.member.to_string()))
+    };
+    let mut dealer = fixture.start_session(DEALER);
+    fixture.run_until_idle();
+
+    fixture.restart_process();
+    assert_eq!(list_expected_members(&fixture), [DEALER]);
+    fixture.log_on(&mut dealer, "");
+
+    assert_eq!(list_expected_members(&fixture), [""; 0]);
+}
+
+#[test]
 fn forward_no_old_request_to_a_dealer_that_left_in_the_reconnection_period() {
     let mut fixture = Fixture::new();
     fixture.acceptor.set_reconnection_period(true);

@@ -15,7 +15,7 @@ use crate::{
     api::Scope,
     context::Context,
     event_buffer::MAX_POLL_WAIT_MS,
-    front_end::Sessions,
+    front_end::{RECONNECTION_PERIOD, Sessions},
 };
 
 pub(crate) struct Presence {
@@ -116,6 +116,18 @@ impl Dealers {
         let reaches_program =
             |key| self.presence.as_ref().is_none_or(|presence| presence.reaches_program(key, &account));
         self.is_recovering(context.now_ms) && !self.list_readers(context, dealer).iter().any(reaches_program)
+    }
+
+    /// Returns whether a program of `dealer` may still reconnect after a restart, and get its whole quote timeout from then.
+    ///
+    /// A reader that has reconnected may only be a monitor beside a stored FIX session.
+    pub(super) fn is_awaiting_delivery(&self, context: &Context, dealer: AccountIndex) -> bool {
+        let is_session_expected = |presence: &Presence| {
+            let period_ms = RECONNECTION_PERIOD.as_millis() as u64;
+            presence.ready_ms.is_some_and(|ready_ms| context.now_ms < ready_ms + period_ms)
+                && presence.sessions.is_expected(&context.accounts[dealer].keys.get_account())
+        };
+        self.is_awaiting_program(context, dealer) || self.presence.as_ref().is_some_and(is_session_expected)
     }
 
     /// Returns the API keys through which an answer of `dealer` may be on its way.

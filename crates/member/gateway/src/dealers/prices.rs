@@ -336,7 +336,7 @@ impl Dealers {
         }
         // After a restart, the dealer's program gets the event only once it has reconnected. The client waits for at most
         // a second quote timeout, and the request is kept for at most `EXPIRY_TOLERANCE_MS` more.
-        let delivery_delay_ms = if self.is_awaiting_program(context, dealer) {
+        let delivery_delay_ms = if self.is_awaiting_delivery(context, dealer) {
             context.market.quote_timeout_ms.clamp(EVENT_DELAY_MS, EXPIRY_TOLERANCE_MS)
         } else {
             EVENT_DELAY_MS

@@ -54,7 +54,7 @@ impl Dealers {
         let mut undelivered_requests = std::mem::take(&mut self.answer_timers.undelivered_requests);
         undelivered_requests.retain(|&dealer, requests| {
             let readers = self.list_readers(context, dealer);
-            let has_program = !self.is_awaiting_program(context, dealer);
+            let has_program = !self.is_awaiting_delivery(context, dealer);
             let is_delivered =
                 |event_index| readers.iter().all(|key| context.events.is_acknowledged(key, event_index));
             while let Some((_, digest)) =

@@ -34,6 +34,15 @@ impl Identity {
         self.sessions.open_session(self.account, grace_period)
     }
 
+    /// While a stored session is expected, no quote timeout of the member starts in the [`super::RECONNECTION_PERIOD`].
+    pub fn set_session_expected(&self, is_expected: bool) {
+        self.sessions.set_expected(self.account, is_expected);
+    }
+
+    pub fn is_session_expected(&self) -> bool {
+        self.sessions.is_expected(&self.account)
+    }
+
     /// Returns the nullifier that names the member's order `order_id` on the ledger.
     pub fn compute_order_nullifier(&self, network_id: &NetworkId, order_id: &str) -> Nullifier {
         compute_order_nullifier(network_id, &self.account, &self.viewing_key.derive_order_tag(order_id))

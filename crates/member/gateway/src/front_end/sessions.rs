@@ -13,6 +13,8 @@ struct MemberSessions {
     open_count: usize,
     /// The end of the latest grace period of a closed session.
     grace_end: Option<Instant>,
+    /// Whether a session from before the gateway's start has yet to log on again.
+    is_expected: bool,
 }
 
 /// Has at most one entry for each hosted account.
@@ -34,6 +36,14 @@ impl Sessions {
     pub(super) fn open_session(&self, account: PublicKey, grace_period: Duration) -> SessionGuard {
         self.lock_members().entry(account).or_default().open_count += 1;
         SessionGuard { sessions: self.clone(), account, grace_period }
+    }
+
+    pub fn set_expected(&self, account: PublicKey, is_expected: bool) {
+        self.lock_members().entry(account).or_default().is_expected = is_expected;
+    }
+
+    pub fn is_expected(&self, account: &PublicKey) -> bool {
+        self.lock_members().get(account).is_some_and(|member| member.is_expected)
     }
 
     pub(crate) fn is_connected(&self, account: &PublicKey) -> bool {

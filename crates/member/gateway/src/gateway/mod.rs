@@ -215,8 +215,13 @@ impl GatewayCore {
         self
     }
 
-    pub(crate) fn with_presence(mut self, presence: Presence) -> Self {
-        self.dealers.presence = Some(presence);
+    /// Makes the core decline for a dealer that has no program, in `sessions` or at the native API.
+    pub fn with_sessions(
+        mut self,
+        sessions: crate::front_end::Sessions,
+        front_end_keys: Vec<vireo_crypto::PublicKey>,
+    ) -> Self {
+        self.dealers.presence = Some(Presence::new(sessions, front_end_keys));
         self
     }
 

@@ -24,7 +24,6 @@ use super::{
 use crate::{
     EventCache, GatewayCore,
     api::GatewayClient,
-    dealers::Presence,
     front_end::{Directory, FrontEnd, LedgerClock, Listener, Protocol, Readiness, Sessions},
     storage::{LOG_DIRECTORY, check_log_entries},
     venue_lists::VenueLists,
@@ -62,7 +61,6 @@ impl Replica<'_> {
             sessions: Sessions::default(),
             session: Some(session.clone()),
         };
-        let presence = Presence::new(source.sessions.clone(), source.front_end_keys.clone());
         let (members, credentials) = source.read_members(&market)?;
         let lineage = Lineage::new(&configuration);
         let (directory_sender, directory) =
@@ -80,7 +78,7 @@ impl Replica<'_> {
             .with_host_clock(|_| SystemClock.get_unix_time_ms())
             .with_takeover(session.get_start_kind() == StartKind::Takeover)
             .with_directory(directory_sender.clone())
-            .with_presence(presence)
+            .with_sessions(source.sessions.clone(), source.front_end_keys.clone())
             .with_ledger_clock(ledger_clock.clone())
             .with_venue_lists(venue_lists);
         let core = self.runtime.block_on(core.with_archives(session, data_directory))?;

@@ -1,5 +1,6 @@
 //! A dealer's gateway funds each award once, and neither a restart nor lying members make it contradict itself.
 
+mod reconnections;
 mod shared_holdings;
 mod unfilled_requests;
 

@@ -9,7 +9,7 @@ use std::{
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_decision::DecisionCore;
-use vireo_gateway::{EventCache, GatewayCore, api::*, create_storage_config};
+use vireo_gateway::{EventCache, GatewayCore, api::*, create_storage_config, front_end::Sessions};
 use vireo_issuer::IssuerCore;
 use vireo_market::{Auction, Instrument, Market, MemberId};
 use vireo_market_sync::{Joining, MarketFollower, MarketStore};
@@ -117,6 +117,8 @@ pub struct Fixture {
     pub is_takeover: Rc<Cell<bool>>,
     /// Whether a gateway that starts now signs a new attempt of each open order, and continues none.
     pub discards_attempt_drafts: Rc<Cell<bool>>,
+    /// The front ends' sessions of a gateway that starts now. Without them every dealer counts as connected.
+    pub sessions: Rc<OnceCell<Sessions>>,
     /// By member: the memory of its gateway's standby, which only a takeover keeps.
     pub caches: Rc<RefCell<BTreeMap<&'static str, Cache>>>,
     api_key: PublicKey,
@@ -236,7 +238,9 @@ impl Fixture {
         let is_takeover = Rc::new(Cell::new(false));
         let discards_attempt_drafts = Rc::new(Cell::new(false));
         let caches = Rc::new(RefCell::new(BTreeMap::<_, Cache>::new()));
+        let sessions = Rc::new(OnceCell::<Sessions>::new());
         let gateways = [CLIENT, DEALERS[0], DEALERS[1]].map(|member| {
+            let sessions = sessions.clone();
             let (is_takeover, caches) = (is_takeover.clone(), caches.clone());
             let discards_attempt_drafts = discards_attempt_drafts.clone();
             let (archive_directory, host_clock) = (archive_directory.clone(), host_clock.clone());
@@ -273,6 +277,9 @@ impl Fixture {
                     .with_host_clock(host_clock.get());
                 if discards_attempt_drafts.get() {
                     core.discard_attempt_drafts();
+                }
+                if let Some(sessions) = sessions.get() {
+                    core = core.with_sessions(sessions.clone(), Vec::new());
                 }
                 let mut storage = None;
                 if let Some(directory) =
@@ -316,6 +323,7 @@ impl Fixture {
             host_clock,
             is_takeover,
             discards_attempt_drafts,
+            sessions,
             caches,
             api_key,
             calls: BTreeMap::new(),
