@@ -23,6 +23,8 @@ use crate::{
 };
 
 /// For all members together. A package counts once for each of its lines, and a set for each of its obligations.
+///
+/// An open request and the events after it are retained beyond this limit, so for at most one quote timeout.
 const MAX_RETAINED_LINES: usize = 1 << 17;
 
 struct QueuedEvent {
@@ -87,6 +89,36 @@ impl Queue {
     fn clear_events(&mut self, start: EventCursor) {
         self.first_sequence += self.events.len() as u64 + 1;
         (self.start, self.events) = (start, VecDeque::new());
+    }
+}
+
+/// The queue and the line count of each retained event, oldest first.
+#[derive(Default)]
+struct Arrivals {
+    events: VecDeque<(watch::Sender<Queue>, usize)>,
+    line_count: usize,
+}
+
+impl Arrivals {
+    fn push_event(&mut self, queue: watch::Sender<Queue>, event: QueuedEvent, line_count: usize) {
+        queue.send_modify(|queue| queue.events.push_back(event));
+        self.events.push_back((queue, line_count));
+        self.line_count += line_count;
+    }
+
+    fn evict_events(&mut self, now: Instant) {
+        let is_open_request =
+            |event: &QueuedEvent| matches!(*event.body, EventBody::Request(_)) && now < event.deadline;
+        while let Some((queue, line_count)) = self.events.pop_front_if(|(queue, _)| {
+            self.line_count > MAX_RETAINED_LINES
+                && !queue.borrow().events.front().is_some_and(is_open_request)
+        }) {
+            self.line_count -= line_count;
+            queue.send_if_modified(|queue| {
+                queue.evict_oldest_event();
+                false
+            });
+        }
     }
 }
 
@@ -175,8 +207,7 @@ impl Hub {
 
     async fn poll_events(self: Arc<Self>, mut cursor: EventCursor, reconnection_end: Instant) {
         let mut certificates = BTreeMap::new();
-        // The queue and the line count of each retained event, oldest first.
-        let (mut arrivals, mut line_count) = (VecDeque::<(watch::Sender<Queue>, usize)>::new(), 0);
+        let mut arrivals = Arrivals::default();
         loop {
             self.next_sequence.send_replace(cursor.sequence);
             let cached_heights = certificates.keys().copied().collect();
@@ -194,7 +225,7 @@ impl Hub {
             // A front end's key sees every event, so those of a batch are consecutive.
             let first_sequence = cursor.sequence - events.len() as u64;
             if is_reset {
-                (arrivals, line_count) = (VecDeque::new(), 0);
+                arrivals = Arrivals::default();
                 self.clear_queues(EventCursor { sequence: first_sequence, ..cursor });
             }
             let market = self.directory.borrow().market.clone();
@@ -203,20 +234,10 @@ impl Hub {
                 let (queue, event_line_count) = (self.get_queue(&event.member), count_lines(&event.kind));
                 if let Some(body) = create_body(&market, event) {
                     let event = QueuedEvent { sequence, deadline, body: Arc::new(body) };
-                    queue.send_modify(|queue| queue.events.push_back(event));
-                    arrivals.push_back((queue, event_line_count));
-                    line_count += event_line_count;
+                    arrivals.push_event(queue, event, event_line_count);
                 }
             }
-            while let Some((queue, event_line_count)) =
-                arrivals.pop_front_if(|_| line_count > MAX_RETAINED_LINES)
-            {
-                line_count -= event_line_count;
-                queue.send_if_modified(|queue| {
-                    queue.evict_oldest_event();
-                    false
-                });
-            }
+            arrivals.evict_events(Instant::now());
         }
     }
 }
@@ -263,6 +284,38 @@ mod tests {
     use vireo_gateway::api::{ObligationStep, ObligationUpdate, QuoteState};
 
     use super::*;
+
+    #[test]
+    fn evict_no_request_before_its_deadline() {
+        let market = Market::try_from(vireo_prover::testing::create_market_spec()).unwrap();
+        let request = vireo_gateway::api::QuoteRequest {
+            request_id: Default::default(),
+            order_alias: vireo_gateway::api::OrderAlias([0; 9]),
+            client: market.members[0].id.clone(),
+            reference: String::new(),
+            lines: Vec::new(),
+            settlement_date: market.settlement_date,
+            is_netted: false,
+            is_price_request: false,
+            deadline_unix_ms: None,
+        };
+        let body = Arc::new(EventBody::Request(QuoteRequest::new(&market, request).unwrap()));
+        let (mut arrivals, start) = (Arrivals::default(), EventCursor { epoch: 1, sequence: 0 });
+        let deadline = Instant::now() + Duration::from_secs(1);
+        let queues = [0, 1].map(|sequence| {
+            let queue = watch::Sender::new(Queue { start, first_sequence: 0, events: VecDeque::new() });
+            let event = QueuedEvent { sequence, deadline, body: body.clone() };
+            arrivals.push_event(queue.clone(), event, MAX_RETAINED_LINES);
+            queue
+        });
+
+        let event_counts = [deadline - Duration::from_millis(1), deadline].map(|now| {
+            arrivals.evict_events(now);
+            queues.each_ref().map(|queue| queue.borrow().events.len())
+        });
+
+        assert_eq!(event_counts, [[1, 1], [0, 1]]);
+    }
 
     /// The queue has three pairs of a `matched` and a ledger event, and only the last two pairs are recent.
     #[test]
