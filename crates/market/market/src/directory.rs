@@ -201,6 +201,11 @@ impl Market {
         Some(self.instrument_index.get_instrument(self, index))
     }
 
+    /// Returns the id under which the terms of pair `id` were listed before, if that spells them in reverse.
+    pub fn find_inverted_id(&self, id: &InstrumentId) -> Option<&InstrumentId> {
+        self.instrument_index.inverted_ids.get(id)
+    }
+
     /// Refuses a suspended instrument, an inverted pair, and a bond that has matured at `settlement_date`.
     pub fn check_tradable(
         &self,

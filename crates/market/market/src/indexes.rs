@@ -1,7 +1,7 @@
 //! The lookup tables of a market. Every gateway and decision node holds them, so they store indexes and repeat no key.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     hash::{BuildHasher, Hash, RandomState},
 };
 
@@ -130,6 +130,8 @@ pub(crate) struct InstrumentIndex {
     pub asset_pairs: Vec<(AssetId, AssetId)>,
     by_id: IndexTable,
     by_assets: IndexTable,
+    /// Each pair that repeats the terms of an inverted one, with the id of that.
+    pub inverted_ids: BTreeMap<InstrumentId, InstrumentId>,
     pub assets: AssetIndex,
 }
 
@@ -143,6 +145,7 @@ impl InstrumentIndex {
         let (mut assets, mut asset_pairs) =
             (AssetIndex::with_capacity(capacity), Vec::with_capacity(capacity));
         let [mut by_id, mut by_assets] = [capacity; 2].map(IndexTable::with_capacity);
+        let mut inverted_ids = BTreeMap::new();
         for currency in &spec.currencies {
             assets.add_asset(spec, Asset::Currency(*currency))?;
         }
@@ -152,6 +155,7 @@ impl InstrumentIndex {
             if let Some(first_index) = by_assets.insert_index(index, |index| asset_pairs[index])
                 && listed[*first_index as usize].is_inverted_pair()
             {
+                inverted_ids.insert(instrument.id.clone(), listed[*first_index as usize].id.clone());
                 *first_index = index as u32;
             }
             if by_id.insert_index(index, |index| &listed[index].id).is_some() {
@@ -179,7 +183,7 @@ impl InstrumentIndex {
                 *listed_index = index as u32;
             }
         }
-        Ok(Self { terms_instruments, asset_pairs, by_id, by_assets, assets })
+        Ok(Self { terms_instruments, asset_pairs, by_id, by_assets, inverted_ids, assets })
     }
 
     pub fn get_instrument<'a>(&'a self, spec: &'a MarketSpec, index: usize) -> &'a Instrument {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use vireo_market::{MAX_AMOUNT, Market, RequestLine, compute_principal, convert_price_to_rate, find_pair_id};
+use vireo_market::{
+    InstrumentId, MAX_AMOUNT, Market, RequestLine, compute_principal, convert_price_to_rate, find_pair_id,
+};
 
 use super::{Dealers, quote_state::Stage};
 use crate::{
@@ -45,8 +47,16 @@ fn validate_limits(market: &Market, limits: &DealerLimits) -> Result<(), ApiErro
     Ok(())
 }
 
+impl DealerLimits {
+    /// Returns the entry of instrument `id`, or else that of an earlier listing of the same pair.
+    pub(crate) fn find_bounds(&self, market: &Market, id: &InstrumentId) -> Option<&InstrumentLimits> {
+        self.instruments.get(id).or_else(|| self.instruments.get(market.find_inverted_id(id)?))
+    }
+}
+
 /// Returns the first limit that a quote of `prices` for `lines` breaks.
 pub(super) fn find_broken_limit(
+    market: &Market,
     limits: &DealerLimits,
     lines: &[RequestLine],
     prices: &[u64],
@@ -57,10 +67,10 @@ pub(super) fn find_broken_limit(
     {
         let quantity = compute_principal(line.quantity, price).unwrap_or(MAX_AMOUNT);
         let pair_line = RequestLine { instrument, quantity, accrued: 0 };
-        return find_broken_limit(limits, &[pair_line], &[convert_price_to_rate(price)]);
+        return find_broken_limit(market, limits, &[pair_line], &[convert_price_to_rate(price)]);
     }
     lines.iter().zip(prices).find_map(|(line, price)| {
-        let Some(bounds) = limits.instruments.get(&line.instrument) else {
+        let Some(bounds) = limits.find_bounds(market, &line.instrument) else {
             return limits.is_restricted_to_instruments.then_some(DeclineReason::SizeLimit);
         };
         let equal_lines = lines.iter().filter(|other| other.instrument == line.instrument);

@@ -169,7 +169,7 @@ impl Prices {
             let has_relay = received.relays.iter().any(|relay| is_relay_trusted(context, dealer, relay));
             let reason = ((prices.is_empty() || !has_relay).then_some(DeclineReason::Dealer))
                 .or_else(|| find_stop_reason(context, dealer))
-                .or_else(|| find_broken_limit(limits, &lines, &prices));
+                .or_else(|| find_broken_limit(&context.market, limits, &lines, &prices));
             let lifetime_ms = (lifetime_ms.into_iter().chain(limits.quote_lifetime_ms).min())
                 .unwrap_or(context.market.quote_timeout_ms + DEFAULT_PRICE_MARGIN_MS)
                 .min(MAX_PRICE_LIFETIME_MS);

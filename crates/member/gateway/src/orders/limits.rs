@@ -65,7 +65,7 @@ fn compute_limit(
     let id = &line.instrument;
     let create_refusal =
         |cause| ApiError::new(ErrorCode::Refused, format!("{cause} in the member's controls for {id}"));
-    let bounds = match controls.instruments.get(id) {
+    let bounds = match controls.find_bounds(market, id) {
         None if controls.is_restricted_to_instruments => return Err(create_refusal("there is no entry")),
         bounds => bounds.copied().unwrap_or_default(),
     };

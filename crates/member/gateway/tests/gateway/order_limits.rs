@@ -1,11 +1,11 @@
 //! The limit that every order signs, its funding, and what its failure tells the client.
 
 use vireo_gateway::api::*;
-use vireo_market::ReferenceValue;
+use vireo_market::{Instrument, InstrumentId, ReferenceValue};
 use vireo_protocol::{Mode, Side};
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
-use crate::fixture::*;
+use crate::{changes::create_fx_order, fixture::*};
 
 #[test]
 fn limit_an_order_by_its_collar_and_fund_it_no_further() {
@@ -118,4 +118,27 @@ fn start_no_auction_for_a_buy_whose_least_cost_is_out_of_range() {
 
     assert_eq!(fixture.wait_for_failure("a"), Failure::Unfunded);
     assert!(!fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+}
+
+#[test]
+fn apply_the_limits_of_an_inverted_pair_to_its_new_listing() {
+    let (mut spec, inverted_id) = (vireo_prover::testing::create_market_spec(), "USDEUR".parse().unwrap());
+    let pair = spec.instruments.iter().find(|instrument| instrument.id.as_str() == FX_ID).unwrap().clone();
+    spec.instruments.insert(0, Instrument { id: InstrumentId::clone(&inverted_id), ..pair });
+    let mut fixture = Fixture::with_market(1, spec).fund_members();
+    DEALERS.into_iter().for_each(|dealer| fixture.deposit_notes(dealer, "EUR", &[10 * MILLION]));
+    fixture.prices = [(DEALERS[0], "1.0838"), (DEALERS[1], "1.0837")].into();
+    let limit_quantity = |fixture: &mut Fixture, member| {
+        let bounds = InstrumentLimits { max_quantity: Some(MILLION - 1), ..Default::default() };
+        let limits =
+            DealerLimits { instruments: [(inverted_id.clone(), bounds)].into(), ..Default::default() };
+        fixture.send_call(member, Call::SetDealerLimits { member: parse_member(member), limits }).unwrap();
+    };
+
+    limit_quantity(&mut fixture, DEALERS[1]);
+    fixture.submit_order(&create_fx_order("a")).unwrap();
+    fixture.wait_for_settlement("a", DEALERS[0]);
+
+    limit_quantity(&mut fixture, CLIENT);
+    assert_eq!(fixture.submit_order(&create_fx_order("b")).unwrap_err().code, ErrorCode::Refused);
 }
