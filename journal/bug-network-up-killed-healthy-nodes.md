@@ -14,3 +14,6 @@ as a new firm's is, it still starts.
 **Cost.** After a failed `up`, only `network down` stops the nodes.
 
 **Tests.** `keep_the_other_nodes_running_after_a_failed_start` and `start_a_directory_whose_new_gateway_awaits_its_admission`.
+
+The same tester saw `vireo-settlement network restart` stop a decision node, which it cannot start. It now refuses before it stops any:
+`restart_no_node_with_the_settlement_executable_while_another_role_runs`.

@@ -125,6 +125,18 @@ async fn start_stop_and_resume_a_network() {
 }
 
 #[test]
+fn restart_no_node_with_the_settlement_executable_while_another_role_runs() {
+    let directory = NetworkDirectory::new();
+    directory.run_successfully("up");
+    let mut command = Command::new(Path::new(EXECUTABLE).with_file_name("vireo-settlement"));
+
+    let output =
+        command.args(["network", "restart", "--directory"]).arg(directory.get_path()).output().unwrap();
+
+    assert_eq!((output.status.success(), directory.count_processes()), (false, 55), "{output:?}");
+}
+
+#[test]
 fn run_two_networks_side_by_side() {
     let [first, second] = [(); 2].map(|()| NetworkDirectory::new());
     std::thread::scope(|scope| {

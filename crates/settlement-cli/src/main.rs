@@ -104,7 +104,18 @@ async fn run_network_command(command: NetworkCommand) -> Result<ExitCode> {
         NetworkCommand::Up(location) => {
             run_until_interrupted(start_nodes(&location.directory)).await.map(|()| ExitCode::SUCCESS)
         }
-        NetworkCommand::Control(command) => command.run().await,
+        NetworkCommand::Control(command) => {
+            if let ControlCommand::Restart(location) = &command {
+                // This executable could stop such a node, but not start it.
+                for usage in Network::attach(&location.directory)?.measure_usage() {
+                    ensure!(
+                        usage.process_id.is_none() || usage.role == Role::Settlement,
+                        create_role_error(usage.role)
+                    );
+                }
+            }
+            command.run().await
+        }
     }
 }
 
