@@ -188,6 +188,7 @@ fn describe_obligation(obligation: &ObligationStatus) -> [&'static str; 3] {
         PendingReason::Counterparty => "counterparty",
         PendingReason::Hold => "hold",
         PendingReason::Unreadable => "unreadable",
+        PendingReason::CouponChanged => "coupon_changed",
     });
     let cancellation =
         obligation.cancellation.map_or("", |proposal| if proposal.is_own { "proposed" } else { "received" });

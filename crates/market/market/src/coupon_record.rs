@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use vireo_protocol::{ChangeAction, Configuration, Rules};
 
 use crate::{
-    BondInstrument, Date, DayCount, Distribution, InstrumentId, Market, MarketChange, UpdateError,
-    schedule::Schedule,
+    BondInstrument, Date, DayCount, Distribution, Instrument, InstrumentId, Market, MarketChange,
+    UpdateError, schedule::Schedule,
 };
 
 /// One period of a bond under one version of its terms.
@@ -120,6 +120,11 @@ impl BondInstrument {
         std::iter::successors(find_next(date), move |coupon| find_next(coupon.date))
     }
 
+    /// Returns the first coupon that the buyer gets in a trade for `settlement_date`.
+    fn find_first_attached_coupon(&self, settlement_date: Date) -> Option<Coupon<'_>> {
+        self.list_coupons(settlement_date).find(|coupon| !coupon.is_detached(settlement_date))
+    }
+
     /// Returns `None` unless a period ends on `date`.
     pub fn find_coupon(&self, date: Date) -> Option<Coupon<'_>> {
         self.list_coupons(Date(date.0.yesterday().ok()?)).next().filter(|coupon| coupon.date == date)
@@ -142,6 +147,31 @@ impl Market {
         (superseded.map(|terms| (&terms.instrument, terms.last_date, terms.superseded_at_ms)))
             .chain(self.get_instrument(id).map(|instrument| (instrument, self.settlement_date, u64::MAX)))
             .filter_map(|(instrument, date, time_ms)| Some((instrument.get_bond_terms()?, date, time_ms)))
+    }
+
+    /// Returns whether a delivery of the listed `instrument` on `delivery_date` gives the buyer the coupons that it has paid
+    /// for in a trade for `value_date`. `is_priced_under` returns whether a version of the terms gives the trade's cash.
+    pub fn are_coupons_as_priced(
+        &self,
+        instrument: &Instrument,
+        (value_date, delivery_date): (Date, Date),
+        is_priced_under: impl Fn(&Instrument) -> bool,
+    ) -> bool {
+        let Some(terms) = instrument.get_bond_terms() else { return true };
+        let superseded = self.history.superseded_terms.get(&instrument.id).map_or(&[][..], Vec::as_slice);
+        if superseded.is_empty() && delivery_date == value_date {
+            return true;
+        }
+        let delivered = terms.find_first_attached_coupon(delivery_date);
+        let versions = superseded.iter().map(|terms| &terms.instrument).chain([instrument]);
+        versions.filter(|version| is_priced_under(version)).filter_map(Instrument::get_bond_terms).any(
+            |terms| match (terms.find_first_attached_coupon(value_date), delivered) {
+                (Some(priced), Some(delivered)) => {
+                    priced.contains_midpoint_of(&delivered) && delivered.contains_midpoint_of(&priced)
+                }
+                (priced, delivered) => priced.is_none() && delivered.is_none(),
+            },
+        )
     }
 
     fn get_listing_date(&self, id: &InstrumentId) -> Date {

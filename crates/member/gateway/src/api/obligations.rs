@@ -47,6 +47,9 @@ pub enum PendingReason {
     Hold,
     /// The trade's memo is invalid, so the obligation can only be cancelled.
     Unreadable,
+    /// After a change of the calendar or of the bond's terms, a settlement would give a coupon to another party than the
+    /// trade's price implies.
+    CouponChanged,
 }
 
 /// An open proposal to cancel an obligation. The obligation cannot settle meanwhile.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vireo_market::{Announcements, Distribution, Instrument};
 use vireo_protocol::{AssetId, Event, Nullifier};
 
-use crate::{accounts::AccountIndex, context::Context, payments::Payments};
+use crate::{accounts::AccountIndex, context::Context, netting::list_owed_assets, payments::Payments};
 
 const MAX_CONCURRENT_REDEMPTIONS: usize = 256;
 
@@ -81,6 +81,7 @@ impl Redemptions {
         self.holdings.keys().map(|(_, asset)| *asset).collect()
     }
 
+    /// A redemption takes whole notes, so a holding waits while an open obligation delivers any of it.
     pub fn start_redemptions(
         &mut self,
         context: &mut Context,
@@ -93,8 +94,12 @@ impl Redemptions {
         };
         let mut running_count =
             self.holdings.values().filter(|operation| is_running(payments, operation)).count();
+        let mut owed_assets = BTreeMap::new();
         for (&(account, asset), operation) in &mut self.holdings {
+            let list_assets =
+                || list_owed_assets(&context.market, context.accounts[account].get_wallet().get_book());
             if running_count < MAX_CONCURRENT_REDEMPTIONS
+                && account < context.complete_account_count
                 && asset.get_issuer_index() == issuer_index
                 && !is_running(payments, operation)
                 && !context.is_frozen(&context.accounts[account].keys.get_account())
@@ -102,6 +107,7 @@ impl Redemptions {
                     .matured_bonds
                     .get(&asset)
                     .filter(|distribution| announcements.contains_key(distribution))
+                && !owed_assets.entry(account).or_insert_with(list_assets).contains(&asset)
             {
                 *operation = payments.start_redemption(context, account, asset, distribution.to_string());
                 running_count += usize::from(operation.is_some());

@@ -1,17 +1,32 @@
 //! What the market, the member's controls and its allocator say of an account's obligations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_market::{Asset, Date, Market};
 use vireo_protocol::AssetId;
-use vireo_wallet::BookedObligation;
+use vireo_wallet::{Book, BookedObligation};
 
-use super::batch::{Eligibility, Environment};
+use super::{
+    batch::{Eligibility, Environment},
+    coupons::is_coupon_changed,
+};
 use crate::{accounts::AccountIndex, context::Context};
 
 pub(super) fn find_due_date(market: &Market, booked: &BookedObligation) -> Option<Date> {
     let assets = booked.obligation.lines.iter().map(|line| line.assets);
     Some(market.compute_due_date(booked.find_settlement_date()?, assets))
+}
+
+/// Returns the assets that the account delivers under the obligations of `book` that the gateways will still settle.
+pub(crate) fn list_owed_assets(market: &Market, book: &Book) -> BTreeSet<AssetId> {
+    let obligations = book.list_obligations().filter(|booked| {
+        find_due_date(market, booked)
+            .is_some_and(|due_date| !is_coupon_changed(market, booked, due_date, market.settlement_date))
+    });
+    let assets = obligations.flat_map(|booked| {
+        booked.obligation.lines.iter().map(|line| line.assets.select_leg(booked.role, (), ()).0)
+    });
+    assets.collect()
 }
 
 pub(super) fn is_bond(market: &Market, asset: &AssetId) -> bool {
@@ -56,6 +71,7 @@ impl Environment for AccountView<'_> {
         match find_due_date(market, booked) {
             None => Eligibility::Unreadable,
             Some(due_date) if due_date > date => Eligibility::Scheduled,
+            Some(due_date) if is_coupon_changed(market, booked, due_date, date) => Eligibility::Held,
             Some(due_date) if is_held(self.context, self.account, booked, due_date) => Eligibility::Held,
             Some(_) => Eligibility::Due,
         }

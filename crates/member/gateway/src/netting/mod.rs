@@ -6,6 +6,7 @@
 mod account_view;
 mod batch;
 mod cancellations;
+mod coupons;
 mod reports;
 mod responses;
 mod schedule;
@@ -24,7 +25,6 @@ use vireo_prover::{NettingDraft, create_netting};
 use vireo_runtime::Priority;
 use vireo_wallet::{GroupId, Need};
 
-pub(crate) use self::reports::{get_funding, get_obligation, list_obligations};
 use self::{
     account_view::AccountView,
     batch::{Batch, Environment, MIN_REMAINING_MS},
@@ -32,6 +32,10 @@ use self::{
     reports::record_set_event,
     schedule::Schedule,
     window::{Share, Window},
+};
+pub(crate) use self::{
+    account_view::list_owed_assets,
+    reports::{get_funding, get_obligation, list_obligations},
 };
 use crate::{
     accounts::{AccountIndex, Holder},

@@ -8,7 +8,10 @@ use vireo_protocol::{AssetId, Event, Header, Nullifier, Receipt, SetKind};
 use vireo_prover::Nets;
 use vireo_wallet::{Book, BookedLine, BookedObligation, OpenSet, Wallet};
 
-use super::account_view::{find_due_date, is_bond, is_held};
+use super::{
+    account_view::{find_due_date, is_bond, is_held},
+    coupons::is_coupon_changed,
+};
 use crate::{
     accounts::AccountIndex,
     api::{
@@ -131,6 +134,9 @@ pub(super) fn list_open_statuses(
         };
         let reason = match (due_date, find_short_asset(booked)) {
             (None, _) => Some(PendingReason::Unreadable),
+            (Some(date), _) if is_coupon_changed(&market, booked, date, market.settlement_date) => {
+                Some(PendingReason::CouponChanged)
+            }
             (Some(date), _) if is_held(context, account, booked, date) => Some(PendingReason::Hold),
             _ if state == ObligationState::Scheduled => None,
             (_, Some(asset)) if is_bond(&market, &asset) => Some(PendingReason::OwnSecurities),

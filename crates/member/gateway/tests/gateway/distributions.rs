@@ -47,7 +47,7 @@ pub fn announce_coupon(fixture: &mut Fixture) {
     announce_dated_coupon(fixture, COUPON_DATE);
 }
 
-fn announce_dated_coupon(fixture: &mut Fixture, coupon_date: &str) {
+pub fn announce_dated_coupon(fixture: &mut Fixture, coupon_date: &str) {
     let distribution =
         Distribution { instrument: BOND_ID.parse().unwrap(), coupon_date: coupon_date.parse().ok() };
     let request = IssuerRequest { request_id: 1, call: IssuerCall::Announce(distribution) };
@@ -579,7 +579,7 @@ fn create_correction(fixture: &Fixture, edit_terms: impl FnOnce(&mut BondInstrum
     MarketChange::CorrectInstrument { previous, instrument }
 }
 
-fn correct_bond(fixture: &mut Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) {
+pub fn correct_bond(fixture: &mut Fixture, edit_terms: impl FnOnce(&mut BondInstrument)) {
     let correction = create_correction(fixture, edit_terms);
     change_market(fixture, correction);
 }

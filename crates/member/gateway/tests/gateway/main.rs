@@ -27,6 +27,7 @@ mod migration;
 mod missing_notes;
 mod modified_gateway;
 mod net_settlement;
+mod netted_distributions;
 mod netted_orders;
 mod oracles;
 mod order_aliases;

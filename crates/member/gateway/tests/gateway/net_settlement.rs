@@ -12,9 +12,9 @@ use crate::{
     netted_orders::{MONDAY, create_limit, create_netted_order, parse_date},
 };
 
-const DEALER: &str = DEALERS[1];
+pub const DEALER: &str = DEALERS[1];
 /// Both a client's and a dealer's pass, with their last round.
-const TWO_PASSES_MS: u64 = 22_000;
+pub const TWO_PASSES_MS: u64 = 22_000;
 
 fn create_fixture(seed: u64) -> Fixture {
     Fixture::with_credit(seed, 100 * MILLION, 100 * MILLION)

@@ -46,7 +46,8 @@ mirror_enum!(
     /// - `counterparty`: the member can fund all its due obligations in these assets.
     /// - `hold`: a hold or `max_overdue_value` applies, or the member has never granted the counterparty credit.
     /// - `unreadable`: the trade's memo is invalid, so the obligation can only be cancelled.
-    PendingReason = api::PendingReason { OwnCash, OwnSecurities, Counterparty, Hold, Unreadable }
+    /// - `coupon_changed`: after a market change, a settlement would give a coupon to another party than the price implies.
+    PendingReason = api::PendingReason { OwnCash, OwnSecurities, Counterparty, Hold, Unreadable, CouponChanged }
 );
 mirror_enum!(
     /// - `tendered`: one party has put its net debit of the set in escrow.
