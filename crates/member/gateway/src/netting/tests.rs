@@ -236,3 +236,51 @@ fn settle_the_small_trades_of_a_group_whose_large_trade_neither_party_can_fund()
     );
     assert_eq!(network.count_open_obligations(|_| true), 1);
 }
+
+#[test]
+fn settle_opposite_purchases_of_two_dealers_that_hold_nothing() {
+    let trades = [create_trade(0, 1, Side::Buy, 0, 10), create_trade(1, 0, Side::Buy, 0, 10)];
+    let mut network = Network::new(2, &BTreeMap::new(), &trades);
+    network.run_for_seconds(20);
+    assert_eq!(network.count_open_obligations(|_| true), 0);
+}
+
+#[test]
+fn settle_a_switch_for_which_neither_party_has_the_gross_cash() {
+    let trades = [create_trade(1, 0, Side::Sell, 0, 10), create_trade(1, 0, Side::Buy, 1, 11)];
+    let deposits = [((1, create_bond(0)), 10), ((0, create_bond(1)), 11), ((1, CASH), 1)].into();
+    let mut network = Network::new(2, &deposits, &trades);
+    network.run_for_seconds(60);
+    assert_eq!(network.count_open_obligations(|_| true), 0);
+}
+
+#[test]
+fn settle_the_matched_book_of_a_dealer_that_returns_after_its_sets_have_expired() {
+    // The dealer holds nothing, and the smallest set of each client is a purchase.
+    let trades = [
+        create_trade(1, 0, Side::Buy, 0, 10),
+        create_trade(1, 0, Side::Sell, 1, 21),
+        create_trade(2, 0, Side::Buy, 0, 5),
+        create_trade(2, 0, Side::Buy, 1, 20),
+        create_trade(3, 0, Side::Sell, 0, 15),
+        create_trade(3, 0, Side::Buy, 1, 1),
+    ];
+    let deposits = [
+        ((1, CASH), 10),
+        ((1, create_bond(1)), 21),
+        ((2, CASH), 25),
+        ((3, create_bond(0)), 15),
+        ((3, CASH), 1),
+    ]
+    .into();
+    for outage_seconds in [90, 1_000] {
+        let mut network = Network::new(4, &deposits, &trades);
+        network.stopped_members.insert(0);
+        network.run_for_seconds(outage_seconds);
+
+        network.stopped_members.clear();
+        network.run_for_seconds(120);
+
+        assert_eq!(network.count_open_obligations(|_| true), 0, "after {outage_seconds} s");
+    }
+}
