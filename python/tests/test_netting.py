@@ -242,3 +242,7 @@ def test_settle_a_short_sale_and_its_repurchase_for_the_cash_difference(
     result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True)
     assert result.returncode == 1
     assert "does not hold the obligation" in result.stderr
+    file.write_text(receipt.model_copy(update={"nullifier": "0" * 64}).model_dump_json())
+    result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True)
+    assert result.returncode != 0
+    assert f"its inclusion is that of obligation {orders[0].nullifier}" in result.stderr

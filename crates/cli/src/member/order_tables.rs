@@ -70,7 +70,13 @@ pub fn describe_status(status: &OrderStatus) -> (&'static str, String) {
                 TradeStage::Settled(_) => ("settled", String::new()),
                 TradeStage::Booked(_) => {
                     let date = trade.lines.first().map(|line| line.settlement_date.to_string());
-                    ("booked", format!("it settles net on {}", date.as_deref().unwrap_or("its value date")))
+                    (
+                        "booked",
+                        format!(
+                            "for {}; `vireo obligation status` has the outcome",
+                            date.as_deref().unwrap_or("its value date")
+                        ),
+                    )
                 }
                 TradeStage::Rejected(_) => {
                     ("rejected", "the claim lost its challenge, and was refunded".into())

@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 use vireo_market::messages::QuotedPrices;
-use vireo_protocol::{Configuration, DecisionCertificate, ProvedDecision, Receipt, wire::encode};
+use vireo_protocol::{Configuration, DecisionCertificate, Nullifier, ProvedDecision, Receipt, wire::encode};
 use vireo_prover::TradeMemo;
 use vireo_runtime::{ChangeReceipt, FileError, FormatVersion, read_json, write_json, write_secret_json};
 use vireo_wallet::{SettlementReceipt, SettlementReceiptError};
@@ -80,6 +80,9 @@ struct ReceiptFile {
     /// See [`encode_inclusion`].
     #[serde(skip_serializing_if = "Option::is_none")]
     inclusion: Option<String>,
+    /// The trade that `inclusion` is said to prove. Without `inclusion` it is ignored, like any other field.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nullifier: Option<Nullifier>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<ChangeReceipt>,
 }
@@ -134,10 +137,16 @@ pub fn read_receipt_file(
     let receipt = decode_field(path, "receipt", &receipt)?;
     let document = match file.inclusion {
         Some(text) => {
-            let (obligation, client, dealer, generation, path) = decode_field(path, "inclusion", &text)?;
-            ReceiptDocument::Settlement(
-                SettlementReceipt { receipt, obligation, client, dealer, generation, path }.into(),
-            )
+            let (obligation, client, dealer, generation, proof) = decode_field(path, "inclusion", &text)?;
+            let settlement =
+                SettlementReceipt { receipt, obligation, client, dealer, generation, path: proof };
+            let proved = settlement.obligation.nullifier;
+            if let Some(stated) = file.nullifier.filter(|stated| *stated != proved) {
+                let reason =
+                    format!("its nullifier is {stated}, but its inclusion is that of obligation {proved}");
+                return Err(FileError::Invalid { path: path.to_owned(), reason });
+            }
+            ReceiptDocument::Settlement(settlement.into())
         }
         None => ReceiptDocument::Event(receipt),
     };
@@ -158,7 +167,7 @@ pub fn write_receipt_file(
         ReceiptDocument::Event(_) => None,
         ReceiptDocument::Settlement(settlement) => Some(encode_inclusion(settlement)),
     };
-    write_json(path, &ReceiptFile { version: FormatVersion, receipt, inclusion, changes })
+    write_json(path, &ReceiptFile { version: FormatVersion, receipt, inclusion, nullifier: None, changes })
 }
 
 /// Returns the disclosure unverified, after verifying the file's changes and applying them to `configuration`.
