@@ -46,7 +46,7 @@ DeclineReason = Literal[
     "credit_limit",
 ]
 ObligationStatus = Literal["scheduled", "due", "tendered", "failing", "settled", "cancelled"]
-PendingReason = Literal["own_cash", "own_securities", "counterparty", "hold", "unreadable"]
+PendingReason = Literal["own_cash", "own_securities", "counterparty", "hold", "unreadable", "coupon_changed"]
 ObligationStep = Literal[
     "tendered", "settled", "released", "cancellation_proposed", "cancelled", "cancellation_ended"
 ]

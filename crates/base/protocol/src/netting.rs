@@ -113,7 +113,7 @@ pub struct NettingSet {
     pub kind: SetKind,
     pub tenderer: PublicKey,
     pub counterparty: PublicKey,
-    /// `counterparty` can accept the set while `ledger_time_ms < expiry_ms`, and `tenderer` can release it afterwards.
+    /// `counterparty` can accept the set while `ledger_time_ms < expiry_ms`, and `tenderer` can release a settlement afterwards.
     pub expiry_ms: u64,
     /// See [`build_obligation_tree`].
     pub obligation_root: Digest,
@@ -216,7 +216,7 @@ pub enum NettingAction {
     Settle(Vec<NettingSet>),
     /// Like [`Self::Settle`], for sets of [`SetKind::Cancellation`].
     Cancel(Vec<NettingSet>),
-    /// Releases each set that is open, if the signer is its counterparty or it has expired.
+    /// Releases each set that is open, if the signer is its counterparty, it has expired, or it is a cancellation.
     Release(Vec<ItemizedSet>),
 }
 

@@ -101,9 +101,10 @@ impl<S: Storage> Executor<'_, S> {
             }
             VerifiedSets::Released(sets) => {
                 for (released, set_id) in sets {
-                    // A tenderer cannot withdraw an escrow on which its counterparty's proof may rely.
-                    let is_permitted =
-                        effects.account == released.set.counterparty || self.now_ms >= released.set.expiry_ms;
+                    // A tenderer cannot withdraw an escrow on which its counterparty's proof may rely. A proposal has none.
+                    let is_permitted = effects.account == released.set.counterparty
+                        || released.set.kind == SetKind::Cancellation
+                        || self.now_ms >= released.set.expiry_ms;
                     if is_permitted && self.transition.sets.are_unspent(&[*set_id]) {
                         self.emit_event(Event::SetReleased {
                             released: released.clone(),

@@ -204,6 +204,18 @@ fn allow_only_a_settlement_before_the_expiry_and_only_the_tenderers_release_from
 }
 
 #[test]
+fn refuse_the_acceptance_of_a_proposal_that_its_proposer_has_released() {
+    let (mut fixture, nullifier) = Fixture::with_obligation();
+    let proposal = fixture.tender_set(CLIENT, SetKind::Cancellation, &[nullifier]);
+    let release = fixture.sign_action(CLIENT, ActionDraft::Release(vec![proposal.clone()]));
+    let acceptance = fixture.sign_action(DEALER, ActionDraft::Cancel(vec![proposal.set]));
+
+    let events = fixture.execute_block([release, acceptance].map(Submission::Netting).into());
+
+    assert_eq!(list_names(&events), ["set_released", "netting_applied", "operation_refused"]);
+}
+
+#[test]
 fn refuse_an_action_of_a_stranger_or_of_the_tenderer_and_a_release_with_other_references() {
     let (mut fixture, mut set) = Fixture::with_open_set();
     let expected_error = Some(NettingError::WrongSigner.into());

@@ -13,6 +13,8 @@ use vireo_protocol::Nullifier;
 use super::{ApiError, Call, ErrorCode, GatewayClient, Reply, client::call};
 
 /// Bounds the encoded limits and holds of all members of a gateway together: about 12,000 entries.
+///
+/// Half of it is reserved for the members in equal shares.
 pub const MAX_CREDIT_BYTES: usize = 480 << 10;
 pub const MAX_EXPOSURES_PER_CALL: usize = 1024;
 
@@ -24,8 +26,8 @@ pub struct CreditLimit {
     pub max_open_value: u64,
     /// Bounds the calendar days from the business date to a trade's value date. T+1 on a Friday is 3.
     pub max_tenor_days: u16,
-    /// While more is open after its due date, the gateway books nothing with the counterparty, and holds those of its
-    /// obligations that are not overdue. `None` is no bound.
+    /// While more is open after its due date, the gateway books nothing with the counterparty, and holds its
+    /// later obligations. `None` is no bound.
     pub max_overdue_value: Option<u64>,
 }
 
@@ -99,6 +101,8 @@ impl GatewayClient {
     }
 
     /// Replaces all the member's holds, and returns once that is durable.
+    ///
+    /// It applies them and fails as `Conflict` while the gateway's submitted settlement of a held obligation can still apply.
     pub async fn set_holds(&self, member: MemberId, holds: Holds) -> Result<CreditControls, ApiError> {
         call!(self, Call::SetHolds { member, holds }, Reply::Credit(credit) => credit)
     }

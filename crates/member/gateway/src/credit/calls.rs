@@ -8,8 +8,8 @@ use super::value::Notional;
 use crate::{
     accounts::AccountIndex,
     api::{
-        ApiError, CreditControls, CreditLimit, Exposure, Holds, MAX_CREDIT_BYTES, MAX_EXPOSURES_PER_CALL,
-        Reply,
+        ApiError, CreditControls, CreditLimit, ErrorCode, Exposure, Holds, MAX_CREDIT_BYTES,
+        MAX_EXPOSURES_PER_CALL, Reply,
     },
     context::{CallResult, Caller, Context, count_bytes, create_argument_error},
 };
@@ -27,26 +27,57 @@ fn check_counterparty(context: &Context, account: AccountIndex, id: &MemberId) -
     Ok(())
 }
 
+/// Returns the most bytes that the controls of `account` may have. The other members' unused shares stay free.
+fn compute_max_bytes(context: &Context, account: AccountIndex) -> usize {
+    let count_entry_bytes =
+        |key| context.credit.controls.get(&key).map_or(0, |controls| count_bytes(&(key, controls)));
+    // One share is for a member that the gateway has yet to host.
+    let share_bytes = MAX_CREDIT_BYTES / 2 / (context.accounts.iter().len() + 1);
+    let own_key = context.accounts[account].keys.get_account();
+    let other_keys =
+        context.accounts.iter().map(|other| other.keys.get_account()).filter(|key| *key != own_key);
+    let unused_bytes: usize = other_keys.map(|key| share_bytes.saturating_sub(count_entry_bytes(key))).sum();
+    let free_bytes =
+        MAX_CREDIT_BYTES.saturating_sub(count_bytes(&context.credit.controls) - count_entry_bytes(own_key));
+    let entry_bytes = free_bytes.saturating_sub(unused_bytes + share_bytes).max(free_bytes.min(share_bytes));
+    entry_bytes.saturating_sub(count_bytes(&own_key))
+}
+
 fn replace_credit(
     context: &mut Context,
-    caller: Caller,
     account: AccountIndex,
     update: impl FnOnce(&mut CreditControls),
-) -> CallResult {
+) -> Result<(), ApiError> {
     let key = context.accounts[account].keys.get_account();
     let mut controls = context.credit.controls.get(&key).cloned().unwrap_or_default();
-    let previous_byte_count = count_bytes(&controls);
+    let max_bytes = compute_max_bytes(context, account).max(count_bytes(&controls));
     update(&mut controls);
-    let added_byte_count = count_bytes(&controls).saturating_sub(previous_byte_count);
-    if added_byte_count > 0 && count_bytes(&context.credit.controls) + added_byte_count > MAX_CREDIT_BYTES {
+    if count_bytes(&controls) > max_bytes {
+        (controls.holds.obligations)
+            .retain(|nullifier| context.history.get_ended_obligation(&key, nullifier).is_none());
+    }
+    if count_bytes(&controls) > max_bytes {
         return Err(create_argument_error(format!(
-            "the credit limits and holds of the gateway's members would exceed {MAX_CREDIT_BYTES} bytes"
+            "the member's credit limits and holds would exceed the {max_bytes} bytes that its gateway has for them"
         )));
     }
     if controls != CreditControls::default() || context.credit.controls.contains_key(&key) {
         context.save_credit(key, controls);
     }
-    get_credit(context, caller, account)
+    Ok(())
+}
+
+/// Replies to a call whose holds are applied. It returns no error, so the audit log has the call in either case.
+pub(crate) fn confirm_holds(context: &mut Context, caller: Caller, account: AccountIndex) -> CallResult {
+    let Some(nullifier) = context.find_late_hold(account) else {
+        return get_credit(context, caller, account);
+    };
+    let message = format!(
+        "the holds are applied, but obligation {nullifier} can still settle, since the gateway may have submitted its \
+         settlement; repeat the request until it succeeds, and then read the obligation"
+    );
+    context.send_reply(caller, Err(ApiError::new(ErrorCode::Conflict, message)));
+    Ok(None)
 }
 
 fn check_limits(
@@ -72,7 +103,8 @@ pub(crate) fn update_credit_limits(
     limits: BTreeMap<MemberId, CreditLimit>,
 ) -> CallResult {
     check_limits(context, account, &limits)?;
-    replace_credit(context, caller, account, |controls| controls.limits.extend(limits))
+    replace_credit(context, account, |controls| controls.limits.extend(limits))?;
+    get_credit(context, caller, account)
 }
 
 pub(crate) fn set_credit_limits(
@@ -82,10 +114,11 @@ pub(crate) fn set_credit_limits(
     limits: BTreeMap<MemberId, CreditLimit>,
 ) -> CallResult {
     check_limits(context, account, &limits)?;
-    replace_credit(context, caller, account, |controls| {
+    replace_credit(context, account, |controls| {
         controls.limits.values_mut().for_each(|limit| limit.max_open_value = 0);
         controls.limits.extend(limits);
-    })
+    })?;
+    get_credit(context, caller, account)
 }
 
 pub(crate) fn set_holds(
@@ -95,7 +128,8 @@ pub(crate) fn set_holds(
     holds: Holds,
 ) -> CallResult {
     holds.counterparties.iter().try_for_each(|id| check_counterparty(context, account, id))?;
-    replace_credit(context, caller, account, |controls| controls.holds = holds)
+    replace_credit(context, account, |controls| controls.holds = holds)?;
+    confirm_holds(context, caller, account)
 }
 
 pub(crate) fn update_holds(
@@ -106,7 +140,7 @@ pub(crate) fn update_holds(
     is_held: bool,
 ) -> CallResult {
     counterparties.iter().try_for_each(|id| check_counterparty(context, account, id))?;
-    replace_credit(context, caller, account, |CreditControls { holds, .. }| {
+    replace_credit(context, account, |CreditControls { holds, .. }| {
         if is_held {
             holds.counterparties.extend(counterparties);
             holds.obligations.extend(obligations);
@@ -114,7 +148,8 @@ pub(crate) fn update_holds(
             holds.counterparties.retain(|id| !counterparties.contains(id));
             holds.obligations.retain(|nullifier| !obligations.contains(nullifier));
         }
-    })
+    })?;
+    confirm_holds(context, caller, account)
 }
 
 pub(crate) fn list_exposures(
@@ -134,7 +169,7 @@ pub(crate) fn list_exposures(
             counterparty: id.clone(),
             limit,
             open_value: compute_value(&booked.open),
-            overdue_value: compute_value(&booked.overdue),
+            overdue_value: compute_value(&booked.sum_overdue(market.settlement_date)),
             reserved_value: reservations.get_total(&key).map_or(Some(0), compute_value),
         })
     });

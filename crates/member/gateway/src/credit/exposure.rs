@@ -17,7 +17,8 @@ use crate::api::{CreditControls, CreditLimit};
 #[derive(Default)]
 pub(super) struct BookedTotals {
     pub open: Notional,
-    pub overdue: Notional,
+    /// By due date.
+    overdue: BTreeMap<Date, Notional>,
 }
 
 impl BookedTotals {
@@ -27,19 +28,29 @@ impl BookedTotals {
         value_date: Date,
         lines: impl Iterator<Item = (LineAssets, u64)> + Clone,
     ) {
-        let is_overdue = value_date < market.settlement_date
-            && market.compute_due_date(value_date, lines.clone().map(|line| line.0)) < market.settlement_date;
+        let overdue_date = (value_date < market.settlement_date)
+            .then(|| market.compute_due_date(value_date, lines.clone().map(|line| line.0)))
+            .filter(|due_date| *due_date < market.settlement_date);
         for (assets, quantity) in lines {
             let instrument = market.get_instrument_by_assets(&assets);
             self.open.add_line(instrument, quantity);
-            if is_overdue {
-                self.overdue.add_line(instrument, quantity);
+            if let Some(due_date) = overdue_date {
+                self.overdue.entry(due_date).or_default().add_line(instrument, quantity);
             }
         }
     }
 
-    pub fn is_overdue_limit_exceeded(&self, market: &Market, limit: &CreditLimit) -> bool {
-        limit.max_overdue_value.is_some_and(|max_value| !is_within(market, &self.overdue, limit, max_value))
+    /// Returns the total of the overdue obligations that were due before `date`.
+    pub fn sum_overdue(&self, date: Date) -> Notional {
+        let mut total = Notional::default();
+        self.overdue.range(..date).for_each(|(_, notional)| total.add_notional(notional));
+        total
+    }
+
+    /// Counts only what was due before `date`, so the limit never holds the oldest obligations, whose settlement ends it.
+    pub fn is_overdue_limit_exceeded(&self, market: &Market, limit: &CreditLimit, date: Date) -> bool {
+        (limit.max_overdue_value)
+            .is_some_and(|max_value| !is_within(market, &self.sum_overdue(date), limit, max_value))
     }
 }
 
@@ -118,7 +129,7 @@ impl<'a> Exposures<'a> {
         };
         let (booked, mut total) = (self.get_totals(counterparty), request.notional.clone());
         total.add_notional(&booked.open);
-        if booked.is_overdue_limit_exceeded(market, limit)
+        if booked.is_overdue_limit_exceeded(market, limit, market.settlement_date)
             || !is_within(market, &total, limit, limit.max_open_value)
         {
             return Capacity::Exhausted;

@@ -6,13 +6,15 @@
 
 mod calls;
 mod exposure;
+mod holds;
 mod reservations;
 mod value;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use calls::{
-    get_credit, list_exposures, set_credit_limits, set_holds, update_credit_limits, update_holds,
+    confirm_holds, get_credit, list_exposures, set_credit_limits, set_holds, update_credit_limits,
+    update_holds,
 };
 use exposure::{BookedCache, Exposures};
 pub(crate) use reservations::{Capacity, CreditHolder, CreditRequest};
@@ -31,6 +33,7 @@ use crate::{
     api::CreditControls,
     context::Context,
     log::{CreditRecord, LogRecord},
+    netting::MIN_REMAINING_MS,
 };
 
 /// Whether this process knows every signature of an earlier one that the ledger can still book.
@@ -48,6 +51,8 @@ pub(crate) enum Recovery {
 struct AccountCredit {
     booked: BookedCache,
     reservations: Reservations,
+    /// The sets of the account's settlement in progress.
+    settling_sets: BTreeSet<Nullifier>,
 }
 
 #[derive(Default)]
@@ -57,6 +62,8 @@ pub(crate) struct Credit {
     pub recovery: Recovery,
     /// The latest [`CreditRecord::Recovered`] of the log.
     pub is_recovery_logged: bool,
+    /// Every settlement of an earlier process expires by this ledger time.
+    earlier_settlement_expiry_ms: Option<u64>,
     accounts: BTreeMap<AccountIndex, AccountCredit>,
     /// The accounts whose requests may have an answer.
     due_accounts: BTreeSet<AccountIndex>,
@@ -118,7 +125,7 @@ impl Credit {
 
 impl Context {
     fn split_credit(&mut self, account: AccountIndex) -> (Exposures<'_>, &mut Reservations) {
-        let AccountCredit { booked, reservations } = self.credit.accounts.entry(account).or_default();
+        let AccountCredit { booked, reservations, .. } = self.credit.accounts.entry(account).or_default();
         let account = &self.accounts[account];
         let controls = self.credit.controls.get(&account.keys.get_account());
         (Exposures { market: &self.market, wallet: account.get_wallet(), controls, booked }, reservations)
@@ -203,6 +210,8 @@ impl Context {
 
     /// Handles the ledger up to `ledger_time_ms`. A block, a roll or a changed limit can answer any waiting request.
     pub fn review_credit(&mut self, ledger_time_ms: u64) {
+        let expiry_ms = self.estimate_ledger_time_ms() + MIN_REMAINING_MS + RESTART_MARGIN_MS;
+        self.credit.earlier_settlement_expiry_ms.get_or_insert(expiry_ms);
         self.credit.recovery = match self.credit.recovery {
             Recovery::Unknown if self.credit.controls.is_empty() => Recovery::Complete,
             Recovery::Unknown => Recovery::Waiting(
@@ -221,27 +230,5 @@ impl Context {
         let controls = self.credit.controls.get(&self.accounts[account].keys.get_account());
         (controls.zip(self.market.get_member_by_account(counterparty)))
             .is_some_and(|(controls, member)| controls.limits.contains_key(&member.id))
-    }
-
-    /// Returns whether the gateway must neither tender nor settle the obligation of the trade `nullifier`.
-    ///
-    /// The overdue limit holds no overdue obligation, since only their settlement ends it.
-    pub fn is_obligation_held(
-        &mut self,
-        account: AccountIndex,
-        counterparty: &PublicKey,
-        nullifier: &Nullifier,
-        due_date: Date,
-    ) -> bool {
-        let (mut exposures, _) = self.split_credit(account);
-        let (Some(CreditControls { holds, .. }), market) = (exposures.controls, exposures.market) else {
-            return false;
-        };
-        holds.obligations.contains(nullifier)
-            || exposures.find_member(counterparty).is_some_and(|id| holds.counterparties.contains(id))
-            || (due_date >= market.settlement_date
-                && (exposures.find_limit(counterparty)).is_some_and(|limit| {
-                    exposures.get_totals(counterparty).is_overdue_limit_exceeded(market, limit)
-                }))
     }
 }

@@ -10,7 +10,10 @@ use crate::{
     audit_log::list_audit_entries,
     closed_orders::list_order_ids,
     context::{CallResult, Caller, Context, create_argument_error},
-    credit::{get_credit, list_exposures, set_credit_limits, set_holds, update_credit_limits, update_holds},
+    credit::{
+        confirm_holds, get_credit, list_exposures, set_credit_limits, set_holds, update_credit_limits,
+        update_holds,
+    },
     dealers::{QuoteCall, get_controls, set_limits},
     front_end::LedgerClock,
     held_orders::SubmissionKind,
@@ -117,7 +120,8 @@ impl GatewayCore {
     ) -> CallResult {
         match setting {
             Setting::Venues => confirm_venues(&mut self.context, caller, account),
-            Setting::CreditLimits | Setting::Holds => get_credit(&mut self.context, caller, account),
+            Setting::CreditLimits => get_credit(&mut self.context, caller, account),
+            Setting::Holds => confirm_holds(&mut self.context, caller, account),
             Setting::Limits | Setting::KillSwitch => get_controls(&mut self.context, caller, account),
         }
     }
@@ -133,17 +137,15 @@ impl GatewayCore {
         let Self { context, orders, dealers, payments, watcher, reads, waiting_orders, .. } = self;
         match call {
             Call::GetArrivalTime => Ok(Some(Reply::ArrivalTime { time_us: now_us })),
-            Call::GetControls { .. } | Call::ListUsers { .. } | Call::ChangeUser { .. }
-                if !context.copies.is_restored() && !context.is_takeover =>
-            {
-                Err(create_unread_copies_error())
-            }
-            Call::GetCredit { .. }
+            Call::GetControls { .. }
+            | Call::ListUsers { .. }
+            | Call::ChangeUser { .. }
+            | Call::GetCredit { .. }
             | Call::SetCreditLimits { .. }
             | Call::SetHolds { .. }
             | Call::UpdateCreditLimits { .. }
             | Call::UpdateHolds { .. }
-                if !context.copies.is_restored() =>
+                if !context.copies.is_restored() && !context.is_takeover =>
             {
                 Err(create_unread_copies_error())
             }

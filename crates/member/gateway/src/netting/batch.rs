@@ -14,8 +14,8 @@ use super::selection::{Changes, select_affordable};
 pub(super) const MAX_BATCH_WEIGHT: usize = 3_072;
 /// Each asset of a batch can then have four input notes. It also covers any one package.
 pub(super) const MAX_BATCH_ASSETS: usize = 256;
-/// A set with less time left could expire before its settlement, which would then fail as a whole.
-pub(super) const MIN_REMAINING_MS: u64 = 10_000;
+/// A set with less time left could expire before its settlement, which would then fail as a whole. A submission has this lifetime.
+pub(crate) const MIN_REMAINING_MS: u64 = 10_000;
 
 /// Whether an account may settle an obligation now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

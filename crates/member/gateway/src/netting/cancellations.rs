@@ -11,7 +11,7 @@ use super::{
     account_view::AccountView,
     batch::{Batch, Eligibility, Environment, PlannedSet},
     reports::{find_obligation, find_proposal, get_obligation},
-    responses::DUE_CANCELLATION_LIFETIME_MS,
+    responses::{DUE_CANCELLATION_LIFETIME_MS, can_await_answer},
 };
 use crate::{
     api::{ApiError, CancellationAction, ErrorCode, ObligationState, Reply},
@@ -49,13 +49,13 @@ fn find_progress(
         (CancellationAction::Reject, Some((set_id, false)), _) => {
             Progress::Submit(Batch::Release(vec![set_id]))
         }
-        // The responses release a proposal that has expired, or that holds several obligations.
-        (_, Some((set_id, false)), _) => match book.get_set(&set_id).map(|set| &set.itemized) {
-            Some(itemized) if itemized.references.len() == 1 && view.time_ms < itemized.set.expiry_ms => {
-                Progress::Submit(Batch::Cancel(vec![set_id]))
-            }
-            _ => Progress::Wait,
-        },
+        // The responses release a proposal that has ended, or that holds several obligations.
+        (_, Some((set_id, _)), _)
+            if !book.get_set(&set_id).is_some_and(|set| can_await_answer(book, set, view)) =>
+        {
+            Progress::Wait
+        }
+        (_, Some((set_id, false)), _) => Progress::Submit(Batch::Cancel(vec![set_id])),
         (CancellationAction::Accept | CancellationAction::Reject, ..) | (_, Some((_, true)), _) => {
             Progress::Reply
         }

@@ -27,7 +27,7 @@ use vireo_wallet::{GroupId, Need};
 
 use self::{
     account_view::AccountView,
-    batch::{Batch, Environment, MIN_REMAINING_MS},
+    batch::{Batch, Environment},
     cancellations::Cancellations,
     reports::record_set_event,
     schedule::Schedule,
@@ -35,6 +35,7 @@ use self::{
 };
 pub(crate) use self::{
     account_view::list_owed_assets,
+    batch::MIN_REMAINING_MS,
     reports::{get_funding, get_obligation, list_obligations},
 };
 use crate::{
@@ -97,6 +98,7 @@ fn create_view(context: &mut Context, account: AccountIndex) -> AccountView<'_> 
 impl AccountNetting {
     fn end_submission(&mut self, context: &mut Context, account: AccountIndex) {
         self.phase = Phase::Idle;
+        context.credit.set_settling_sets(account, &[]);
         context.accounts.update_allocator(account).release(Holder::Netting);
     }
 
@@ -131,6 +133,9 @@ impl AccountNetting {
         let Some(batch) = batch.narrow(wallet.get_book(), &mut view) else {
             return self.end_submission(context, account);
         };
+        if let Batch::Settle(set_ids) = &batch {
+            context.credit.set_settling_sets(account, set_ids);
+        }
         let (tag, expiry_ms) =
             (Digest(context.rng.random()), context.estimate_ledger_time_ms() + MIN_REMAINING_MS);
         let draft = NettingDraft { tag, funding, action: batch.create_draft(wallet.get_book()), expiry_ms };

@@ -32,7 +32,7 @@ impl History {
         self.get_row(Section::ObligationUpdates, &(account, sequence))
     }
 
-    pub(super) fn get_ended_obligation(
+    pub(crate) fn get_ended_obligation(
         &self,
         account: &PublicKey,
         nullifier: &Nullifier,
@@ -132,12 +132,19 @@ pub(super) fn list_open_statuses(
             _ if booked.set_id.is_some() && proposal.is_none() => ObligationState::Tendered,
             _ => ObligationState::Due,
         };
+        // A hold stops no set that the gateway has tendered, or whose settlement it has submitted.
+        let is_committed = booked.set_id.filter(|_| proposal.is_none()).is_some_and(|id| {
+            wallet.get_book().get_set(&id).is_some_and(OpenSet::is_own)
+                || context.may_be_settling(account, &id)
+        });
         let reason = match (due_date, find_short_asset(booked)) {
             (None, _) => Some(PendingReason::Unreadable),
             (Some(date), _) if is_coupon_changed(&market, booked, date, market.settlement_date) => {
                 Some(PendingReason::CouponChanged)
             }
-            (Some(date), _) if is_held(context, account, booked, date) => Some(PendingReason::Hold),
+            (Some(date), _) if !is_committed && is_held(context, account, booked, date) => {
+                Some(PendingReason::Hold)
+            }
             _ if state == ObligationState::Scheduled => None,
             (_, Some(asset)) if is_bond(&market, &asset) => Some(PendingReason::OwnSecurities),
             (_, Some(_)) => Some(PendingReason::OwnCash),

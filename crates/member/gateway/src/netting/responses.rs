@@ -16,13 +16,13 @@ const RELEASE_OFFSET_MS: u64 = 8_000;
 /// The longest that a proposal to cancel a due obligation keeps it from settling.
 pub(super) const DUE_CANCELLATION_LIFETIME_MS: u32 = 600_000;
 
-/// Returns whether the counterparty's proposal may wait for the member's answer, which concerns one obligation.
-fn can_await_answer(book: &Book, set: &OpenSet, environment: &mut impl Environment) -> bool {
+/// Returns whether a proposal may wait for its recipient's answer, which concerns one obligation. Either party ends any other.
+pub(super) fn can_await_answer(book: &Book, set: &OpenSet, environment: &mut impl Environment) -> bool {
     let remaining_ms = set.itemized.set.expiry_ms.saturating_sub(environment.get_time_ms());
     let [booked] = Vec::from_iter(book.list_set_obligations(set))[..] else { return false };
     remaining_ms > 0
         && (remaining_ms <= DUE_CANCELLATION_LIFETIME_MS.into()
-            || environment.classify_obligation(booked) != Eligibility::Due)
+            || environment.classify_obligation(booked) == Eligibility::Scheduled)
 }
 
 /// Keeps the sets of each bond together, and puts the bonds that bring in the most cash first, so that each batch can be
@@ -55,8 +55,10 @@ pub(super) fn plan_responses(book: &Book, environment: &mut impl Environment) ->
     let (mut released_ids, mut candidate_ids, mut items) = (Vec::new(), Vec::new(), Vec::new());
     for (&id, set) in book.list_sets() {
         match set.itemized.set.kind {
-            _ if set.is_own() => released_ids.extend((set.itemized.set.expiry_ms <= time_ms).then_some(id)),
             SetKind::Cancellation if can_await_answer(book, set, environment) => {}
+            SetKind::Settlement if set.is_own() => {
+                released_ids.extend((set.itemized.set.expiry_ms <= time_ms).then_some(id))
+            }
             SetKind::Settlement if is_acceptable(book, set, environment) => {
                 candidate_ids.push(id);
                 items.push(list_changes(book.list_set_obligations(set)));

@@ -429,3 +429,21 @@ fn book_nothing_with_a_counterparty_past_its_overdue_limit() {
         assert_eq!(fixture.book_order(&create_netted_order(date, 1_000)).as_deref(), Ok(expected_dealer));
     }
 }
+
+#[test]
+fn change_credit_and_holds_after_a_takeover_without_the_settlement_nodes() {
+    let (mut fixture, gateway) = (Fixture::with_credit(12, AMPLE, AMPLE), get_gateway(CLIENT));
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != gateway || envelope.channel == Channel::GatewayResponse
+    });
+    fixture.take_over(CLIENT);
+
+    let holds = Holds { counterparties: [parse_member(BEST_DEALER)].into(), ..Holds::default() };
+    fixture.send_call(CLIENT, Call::SetHolds { member: parse_member(CLIENT), holds: holds.clone() }).unwrap();
+    let credit = fixture.set_credit(CLIENT, &[]);
+    assert!(credit.holds == holds && credit.limits.values().all(|limit| limit.max_open_value == 0));
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(5_000);
+    assert_eq!(fixture.get_credit(CLIENT), credit);
+}

@@ -2,7 +2,7 @@
 
 use vireo_gateway::api::*;
 use vireo_market::{MarketChange, Member, MemberRole, Tenor};
-use vireo_protocol::{Event, Nullifier, Side};
+use vireo_protocol::{Event, Nullifier, Side, rpc::LedgerRequest};
 use vireo_prover::testing::{BOND_ID, derive_test_keys};
 
 use crate::{
@@ -257,6 +257,150 @@ fn cancel_an_obligation_only_when_both_parties_agree() {
 }
 
 #[test]
+fn end_a_proposal_on_the_due_date_although_its_recipient_holds_the_obligation_or_is_absent() {
+    for is_recipient_absent in [false, true] {
+        let mut fixture = create_fixture(9).fund_members();
+        let nullifier = fixture.book_trade("order", Side::Buy, MILLION, 1).nullifier;
+        fixture.update_cancellation(CLIENT, nullifier, CancellationAction::Propose).unwrap();
+        fixture.set_holds(DEALER, &[nullifier]);
+        let (absent_member, member) = if is_recipient_absent { (DEALER, CLIENT) } else { (CLIENT, DEALER) };
+        fixture.simulation.crash_node(get_gateway(absent_member));
+
+        fixture.roll_date(MONDAY);
+        fixture.run_for(TWO_PASSES_MS);
+
+        assert_eq!(fixture.get_obligation(member, nullifier).cancellation, None, "{absent_member} is absent");
+    }
+}
+
+/// Returns a trade's nullifier once the dealer has submitted the settlement of the client's set, which the network drops.
+fn delay_settlement(fixture: &mut Fixture) -> Nullifier {
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION]);
+    // No settlement of an earlier process is live after this.
+    fixture.run_for(20_000);
+    let nullifier = fixture.book_trade("order", Side::Buy, MILLION, 1).nullifier;
+    fixture.roll_date(MONDAY);
+    fixture.run_until(|fixture| fixture.count_sets("set_tendered") > 0);
+    let gateway = get_gateway(DEALER);
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        *sender != gateway || !matches!(envelope.decode(), Ok(LedgerRequest::Submit(_)))
+    });
+    fixture.deposit_notes(DEALER, BOND_ID, &[MILLION]);
+    fixture.run_for(2_500);
+    assert_eq!(fixture.get_obligation(DEALER, nullifier).state, ObligationState::Tendered);
+    nullifier
+}
+
+fn hold_obligation(fixture: &mut Fixture, nullifier: Nullifier) -> Result<(), ErrorCode> {
+    let holds = Holds { obligations: [nullifier].into(), ..Holds::default() };
+    let call = Call::UpdateHolds { member: parse_member(DEALER), holds, is_held: true };
+    fixture.send_call(DEALER, call).map(drop).map_err(|error| error.code)
+}
+
+#[test]
+fn confirm_no_hold_while_the_settlement_of_its_obligation_can_still_apply() {
+    let mut fixture = create_fixture(10);
+    let nullifier = delay_settlement(&mut fixture);
+    fixture.committee.set_halted(true);
+
+    assert_eq!(hold_obligation(&mut fixture, nullifier), Err(ErrorCode::Conflict));
+    assert_eq!(fixture.get_obligation(DEALER, nullifier).reason, Some(PendingReason::Counterparty));
+
+    fixture.committee.set_halted(false);
+    fixture.run_for(12_000);
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(TWO_PASSES_MS);
+    assert_eq!((hold_obligation(&mut fixture, nullifier), fixture.count_sets("set_settled")), (Ok(()), 0));
+}
+
+#[test]
+fn confirm_no_hold_while_a_settlement_of_the_previous_process_can_still_apply() {
+    let mut fixture = create_fixture(10);
+    let nullifier = delay_settlement(&mut fixture);
+
+    fixture.take_over(DEALER);
+    fixture.get_balances(DEALER);
+
+    assert_eq!(hold_obligation(&mut fixture, nullifier), Err(ErrorCode::Conflict));
+}
+
+#[test]
+#[should_panic(expected = "the successor has confirmed the hold")]
+fn confirm_no_hold_of_a_submitted_settlement_after_a_takeover_in_a_halt() {
+    let mut fixture = create_fixture(10);
+    let nullifier = delay_settlement(&mut fixture);
+    fixture.committee.set_halted(true);
+
+    fixture.take_over(DEALER);
+
+    assert!(hold_obligation(&mut fixture, nullifier).is_err(), "the successor has confirmed the hold");
+}
+
+#[test]
+fn hold_a_later_obligation_until_the_overdue_ones_are_within_their_limit() {
+    let mut fixture = create_fixture(11).fund_members();
+    let limit = CreditLimit { max_overdue_value: Some(MILLION), ..create_limit(100 * MILLION) };
+    fixture.set_credit(DEALER, &[(CLIENT, limit)]);
+    // The client has no bonds for its sale.
+    fixture.book_trade("overdue", Side::Sell, 5 * MILLION, 1);
+    let later = fixture.book_trade("later", Side::Buy, MILLION, 2).nullifier;
+    fixture.roll_date(MONDAY);
+
+    for date in ["2027-02-02", "2027-02-03"] {
+        fixture.roll_date(date);
+        fixture.run_for(2 * TWO_PASSES_MS);
+        assert_eq!(fixture.get_obligation(DEALER, later).reason, Some(PendingReason::Hold), "on {date}");
+    }
+
+    fixture.deposit_notes(CLIENT, BOND_ID, &[5 * MILLION]);
+    fixture.deposit_notes(DEALER, "USD", &[6 * MILLION]);
+    fixture.run_for(3 * TWO_PASSES_MS);
+    assert_eq!(fixture.list_open_obligations(DEALER), []);
+}
+
+fn admit_second_client(fixture: &mut Fixture) {
+    let member = Member {
+        id: parse_member(NEW_CLIENT),
+        role: MemberRole::Client,
+        address: derive_test_keys(NEW_CLIENT).address,
+        gateway: get_gateway(CLIENT),
+        is_suspended: false,
+    };
+    change_market(fixture, MarketChange::AdmitMember(member));
+}
+
+/// Holds as many unknown obligations as the gateway accepts beside `known`, and returns their number.
+fn fill_holds(fixture: &mut Fixture, member: &'static str, known: &[Nullifier]) -> usize {
+    let unknown = (0..MAX_CREDIT_BYTES / 32).map(|index| Nullifier(vireo_crypto::hash("test", &index).0));
+    let nullifiers = Vec::from_iter(known.iter().copied().chain(unknown));
+    let counts = Vec::from_iter(known.len() + 1..nullifiers.len());
+    counts.partition_point(|&count| {
+        let holds = Holds { obligations: nullifiers[..count].iter().copied().collect(), ..Holds::default() };
+        fixture.send_call(member, Call::SetHolds { member: parse_member(member), holds }).is_ok()
+    })
+}
+
+#[test]
+fn keep_room_for_the_holds_of_each_member_of_a_gateway() {
+    let mut fixture = create_fixture(12);
+    admit_second_client(&mut fixture);
+    fixture.get_balances(NEW_CLIENT);
+
+    let counts = [NEW_CLIENT, CLIENT].map(|member| fill_holds(&mut fixture, member, &[]));
+
+    assert!(counts[0] > 9_000 && counts[1] > 1_900, "{counts:?}");
+}
+
+#[test]
+fn drop_the_holds_of_ended_obligations_before_a_refusal() {
+    let mut fixture = create_fixture(13).fund_members();
+    let nullifier = fixture.book_trade("order", Side::Buy, MILLION, 0).nullifier;
+    fixture.run_for(TWO_PASSES_MS);
+
+    assert_eq!(fill_holds(&mut fixture, CLIENT, &[nullifier]), fill_holds(&mut fixture, CLIENT, &[]));
+}
+
+#[test]
 fn cancel_a_failing_obligation_whose_funded_party_keeps_tendering_it() {
     let mut fixture = create_fixture(5);
     fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION]);
@@ -286,7 +430,8 @@ fn settle_overdue_obligations_after_an_outage_with_credit_removed_and_a_cancella
     fixture.roll_date("2027-02-03");
     fixture.run_until(|fixture| fixture.count_sets("set_tendered") == 2);
     fixture.run_for(65_000);
-    assert_eq!(fixture.count_sets("set_released"), 1);
+    // The client has released its proposal, and then its expired set.
+    assert_eq!(fixture.count_sets("set_released"), 2);
 
     fixture.wipe_gateway(DEALER);
     fixture.run_for(2 * TWO_PASSES_MS);
@@ -320,14 +465,7 @@ fn pay_the_seller_one_coupon_for_bonds_that_are_in_escrow_at_the_record_time() {
 fn settle_a_cycle_through_two_dealers_whose_accounts_hold_their_net_needs() {
     const CLIENTS: [&str; 2] = [CLIENT, NEW_CLIENT];
     let mut fixture = create_fixture(8);
-    let member = Member {
-        id: parse_member(NEW_CLIENT),
-        role: MemberRole::Client,
-        address: derive_test_keys(NEW_CLIENT).address,
-        gateway: get_gateway(CLIENT),
-        is_suspended: false,
-    };
-    change_market(&mut fixture, MarketChange::AdmitMember(member));
+    admit_second_client(&mut fixture);
     let accounts = [CLIENTS, DEALERS].concat();
     accounts.iter().for_each(|member| fixture.deposit_notes(member, "USD", &[2 * MILLION]));
     for (members, counterparties) in [(CLIENTS, DEALERS), (DEALERS, CLIENTS)] {

@@ -6,7 +6,7 @@ use vireo_market::MemberId;
 
 use super::parameters::PageParameters;
 use crate::{
-    error::Result,
+    error::{ErrorResponse, Result},
     extract::{Body, Caller, NoFields, Query},
     model::{Credit, Exposure, Holds, Page},
 };
@@ -51,7 +51,10 @@ pub(super) async fn get_holds(caller: Caller, _: Query<NoFields>) -> Result<Json
 ///
 /// A hold withdraws no set that the gateway has already tendered.
 #[utoipa::path(put, path = "/v1/controls/holds", tag = "netting", request_body = Holds,
-    responses((status = 200, description = "The holds in force, which are durable.", body = Holds)))]
+    responses(
+        (status = 200, description = "The holds in force, which are durable.", body = Holds),
+        (status = 409, description = "`conflict`: a submitted settlement of a held obligation can still apply.", body = ErrorResponse),
+    ))]
 pub(super) async fn set_holds(
     caller: Caller,
     _: Query<NoFields>,

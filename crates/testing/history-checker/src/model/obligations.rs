@@ -105,7 +105,8 @@ impl LedgerModel<'_> {
         let set = &released.set;
         let Some((set_id, open)) = self.remove_set(set) else { return };
         let is_permitted = signer == set.counterparty
-            || (signer == set.tenderer && self.header.ledger_time_ms >= set.expiry_ms);
+            || (signer == set.tenderer
+                && (set.kind == SetKind::Cancellation || self.header.ledger_time_ms >= set.expiry_ms));
         require!(
             self.context,
             P18,
