@@ -6,12 +6,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use serde::Serialize;
 use vireo_crypto::SigningKey;
 use vireo_deployment::request_statuses;
 use vireo_genesis::Layout;
 use vireo_protocol::{Configuration, limits::SETTLEMENT_QUORUM};
 use vireo_runtime::{
-    NodeConfig, Role, raise_open_file_limit, read_configuration, read_json, read_key_file, write_json,
+    NodeConfig, Role, encode_json, raise_open_file_limit, read_bytes, read_configuration, read_json,
+    read_key_file, write_json,
 };
 use vireo_settlement::{Recovery, Seal, StoppedNode};
 
@@ -117,14 +119,22 @@ pub fn run_command(command: RecoveryCommand) -> Result<()> {
     raise_open_file_limit()?;
     match command {
         RecoveryCommand::Seal { node, output, is_loss_accepted } => {
-            check_absent(&output)?;
             let config = NodeConfig::load(&node.config)?;
-            let node = StoppedNode::open(&config)?;
+            let mut node = StoppedNode::open(&config)?;
             if !node.is_sealed() {
+                check_absent(&output)?;
                 check_quorum_lost(&config, node.get_configuration())?;
             }
+            for change in if is_loss_accepted { node.discard_later_changes()? } else { Vec::new() } {
+                print_text(&format!(
+                    "Discarded change {} of height {} from {}, since this node's ledger ends below it",
+                    change.get_change().number,
+                    change.get_header().height,
+                    config.get_changes_file().display()
+                ))?;
+            }
             let seal = node.seal(is_loss_accepted)?;
-            write_json(&output, &seal)?;
+            write_output(&output, &seal)?;
             let (state, path) = (seal.state, output.display());
             print_text(&format!(
                 "Sealed in epoch {} at height {}, header {:.16}. Wrote {path}",
@@ -163,6 +173,15 @@ pub fn run_command(command: RecoveryCommand) -> Result<()> {
     }
 }
 
+/// Creates `output`, unless an earlier run of the step has written the same.
+fn write_output(output: &Path, value: &impl Serialize) -> Result<()> {
+    if !read_bytes(output).is_ok_and(|content| content == encode_json(value)) {
+        check_absent(output)?;
+        write_json(output, value)?;
+    }
+    Ok(())
+}
+
 /// Fails if the stopped node of `config` and the ready nodes form a quorum.
 #[tokio::main(flavor = "current_thread")]
 async fn check_quorum_lost(config: &NodeConfig, configuration: &Configuration) -> Result<()> {
@@ -197,13 +216,12 @@ fn propose_recovery(
     output: &Path,
     is_loss_accepted: bool,
 ) -> Result<()> {
-    check_absent(output)?;
     let mut configuration = read_configuration(layout.get_genesis_file())?;
     let seals = seal_files.iter().map(read_json).collect::<Result<Vec<Seal>, _>>()?;
     let new_nodes =
         new_names.iter().map(|name| read_node(layout, name, Role::Settlement)).collect::<Result<_>>()?;
     let recovery = Recovery::propose(&mut configuration, &seals, new_nodes, is_loss_accepted)?;
-    write_json(output, &recovery)?;
+    write_output(output, &recovery)?;
     let next_step = match recovery.change {
         Some(_) => format!("`recovery approve` by {} operators", configuration.operators.threshold),
         None => "`recovery sign` on each survivor".to_owned(),

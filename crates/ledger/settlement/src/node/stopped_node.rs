@@ -5,8 +5,11 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 use anyhow::{Context as _, Result, ensure};
 use vireo_crypto::SigningKey;
 use vireo_ledger_rules::{BlockInput, verify_submissions};
-use vireo_protocol::{Configuration, Header};
-use vireo_runtime::{DirectoryLock, NodeConfig, Role, read_bytes, write_changes, write_private_file};
+use vireo_protocol::{CertifiedChange, Configuration, Header};
+use vireo_runtime::{
+    CHANGES_FILE, DirectoryLock, NodeConfig, Role, read_bytes, read_configuration, write_changes,
+    write_private_file,
+};
 use vireo_store::Store;
 
 use super::{
@@ -18,7 +21,10 @@ use super::{
     submission_log::SubmissionLog,
     vote_proof::VoteProof,
 };
-use crate::{BlockProofs, Recovery, Seal, SealedState, recovery::find_index};
+use crate::{
+    BlockProofs, Recovery, Seal, SealedState,
+    recovery::{check_changes_end_by, find_index},
+};
 
 /// A settlement node that cannot start while this exists.
 pub struct StoppedNode {
@@ -26,6 +32,7 @@ pub struct StoppedNode {
     signing_key: SigningKey,
     vote_proof: VoteProof,
     data_directory: PathBuf,
+    genesis_file: PathBuf,
     changes_file: PathBuf,
     _directory_lock: DirectoryLock,
 }
@@ -47,6 +54,7 @@ impl StoppedNode {
                 .with_context(|| format!("{} must be stopped", config.name))?,
             configuration: config.load_configuration()?,
             data_directory: config.data_directory.clone(),
+            genesis_file: config.genesis_file.clone(),
             changes_file: config.get_changes_file(),
         })
     }
@@ -93,6 +101,31 @@ impl StoppedNode {
             }
             write_changes(&self.changes_file, &self.configuration)?;
         }
+    }
+
+    /// Forgets and returns the changes above the node's ledger, since a recovery continues the configuration of its
+    /// parent. The node learns one again from any peer that still has it.
+    pub fn discard_later_changes(&mut self) -> Result<Vec<CertifiedChange>> {
+        let height = self.open_store()?.store.get_executed_header().height;
+        let changes = self.configuration.list_changes();
+        let kept_count = changes.partition_point(|change| change.get_header().height <= height);
+        let discarded = changes[kept_count..].to_vec();
+        let mut earlier = Arc::new(Configuration::try_from(self.configuration.get_genesis_spec().clone())?);
+        earlier
+            .apply_receipts(self.configuration.list_receipts_after(0).take(kept_count), &mut rand::rng())?;
+        // The epochs after the recovery take the numbers of the discarded ones.
+        (earlier.get_current_epoch().number + 1..=self.configuration.get_current_epoch().number)
+            .try_for_each(|epoch| Marker::for_seal(&self.data_directory, epoch).remove())?;
+        write_changes(&self.changes_file, &earlier)?;
+        self.configuration = earlier;
+        check_changes_end_by(&*read_configuration(&self.genesis_file)?, height).with_context(|| {
+            format!(
+                "{} has a change that this node lacks; start the node if another survivor holds it, or replace that file with {} to discard it",
+                self.genesis_file.with_file_name(CHANGES_FILE).display(),
+                self.changes_file.display()
+            )
+        })?;
+        Ok(discarded)
     }
 
     /// Ends the node's voting in its epoch, and states where its ledger ends.

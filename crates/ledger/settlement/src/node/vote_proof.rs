@@ -11,8 +11,7 @@ use std::{
 
 use anyhow::Context as _;
 use vireo_crypto::PublicKey;
-use vireo_runtime::{JOURNAL_DIRECTORY, NodeConfig};
-use vireo_store::Store;
+use vireo_runtime::{JOURNAL_DIRECTORY, NodeConfig, get_segment_path};
 
 use super::{
     Marker,
@@ -59,8 +58,8 @@ impl VoteProof {
         if self.first_start.exists() {
             return Ok(true);
         }
-        // The ledger holds the headers that the key has signed.
-        if Store::exists(&self.data_directory.join(LEDGER_DIRECTORY)) {
+        // The ledger's log holds the headers that the key has signed. Its directory may be an empty mount point.
+        if get_segment_path(&self.data_directory.join(LEDGER_DIRECTORY).join("log"), 0).exists() {
             for number in (0..=epoch).rev() {
                 if self.get_complete_marker(number).exists()
                     || has_released_journal(&self.get_journal_directory(number))?
@@ -119,6 +118,7 @@ mod tests {
     use commonware_runtime::{Blob as _, WriteOptions};
     use tempfile::TempDir;
     use vireo_runtime::Role;
+    use vireo_store::Store;
 
     use super::*;
     use crate::test_support::{create_genesis, create_node_key};
@@ -158,9 +158,10 @@ mod tests {
 
     #[tokio::test]
     async fn lose_the_proof_with_any_part_of_the_disk_that_it_covers() {
-        for path in ["", "consensus", "consensus/2", "consensus/2/log", "ledger"] {
+        for path in ["", "consensus", "consensus/2", "consensus/2/log", "ledger", "ledger/log"] {
             let directory = create_used_disk().await;
-            fs::remove_dir_all(directory.path().join(path)).unwrap();
+            let mount_point = directory.path().join(path);
+            fs::remove_dir_all(&mount_point).and_then(|()| fs::create_dir(&mount_point)).unwrap();
             let proof = open_proof(&directory, 0);
             assert!(!proof.verify(2).unwrap(), "{path}");
             create_journal(&proof, 2);

@@ -77,6 +77,18 @@ fn apply_changes(
     Ok(())
 }
 
+/// Fails if `configuration` has a change that a ledger of `height` has not executed.
+pub(crate) fn check_changes_end_by(configuration: &Configuration, height: u64) -> Result<()> {
+    match configuration.list_changes().iter().find(|change| change.get_header().height > height) {
+        Some(change) => bail!(
+            "change {} is certified at height {}, and the ledger ends at height {height}",
+            change.get_change().number,
+            change.get_header().height
+        ),
+        None => Ok(()),
+    }
+}
+
 fn list_other_indexes(indexes: &BTreeSet<u8>) -> Vec<u8> {
     (0..SETTLEMENT_NODE_COUNT as u8).filter(|index| !indexes.contains(index)).collect()
 }
@@ -97,9 +109,16 @@ impl Recovery {
         new_nodes: Vec<NodeAddress>,
         is_loss_accepted: bool,
     ) -> Result<Self> {
+        let height = seals.iter().map(|seal| seal.state.executed_header.height).max().unwrap_or_default();
+        check_changes_end_by(configuration, height).context(
+            "no seal holds a change in the changes.json beside genesis.json; to discard it, replace that file with a sealed node's, and pass --accept-loss",
+        )?;
         seals
             .iter()
             .try_for_each(|seal| apply_changes(configuration, seal.state.network_id, &seal.changes))?;
+        check_changes_end_by(configuration, height).context(
+            "no seal holds a change in a sealed node's changes.json; to discard it, seal again with --accept-loss",
+        )?;
         let mut states = BTreeMap::new();
         for seal in seals {
             let index = seal.verify(configuration)?;
@@ -167,7 +186,7 @@ impl Recovery {
         let (change_count, epoch) = (configuration.get_change_count(), configuration.get_current_epoch());
         ensure!(
             change_count as usize == self.changes.len(),
-            "the recovery is finished or outdated: it follows {} changes, and the ledger has {change_count}",
+            "the recovery is finished or outdated: it follows {} changes, and the ledger has {change_count}; if it is meant to discard the others, replace the changes.json beside genesis.json with a sealed node's",
             self.changes.len()
         );
         ensure!(
@@ -274,7 +293,8 @@ impl Recovery {
         let (operator, operators) = (operator_key.get_public_key(), &configuration.operators);
         ensure!(operators.keys.contains(&operator), "{operator} is not an operator's key");
         ensure!(
-            signed.signatures.len() < usize::from(operators.threshold),
+            signed.signatures.len() < usize::from(operators.threshold)
+                || signed.signatures.iter().any(|signature| signature.operator == operator),
             "the file already has its {} approvals",
             operators.threshold
         );

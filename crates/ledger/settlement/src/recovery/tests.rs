@@ -9,7 +9,7 @@ use vireo_protocol::{
     GENESIS_VERSION, GenesisSpec, Operators,
     rpc::{InvalidReason, SubmitStatus},
 };
-use vireo_runtime::{NodeConfig, Role, write_json, write_key_file};
+use vireo_runtime::{CHANGES_FILE, NodeConfig, Role, write_changes, write_json, write_key_file};
 use vireo_store::Store;
 
 use super::*;
@@ -175,10 +175,9 @@ fn execute_no_recovery_that_is_unapproved_or_for_another_height_or_network() {
     assert_refusal(unapproved.approve(&create_genesis(), &create_node_key(0)), "is not an operator's key");
     assert_refusal(committee.sign_as_survivors(&mut unapproved, 0..1), "have not approved");
     let mut recovery = committee.approve_recovery(0..6);
-    assert_refusal(
-        recovery.approve(&create_genesis(), &create_node_key(OPERATOR_INDEX)),
-        "already has its 1 approvals",
-    );
+    let expected = recovery.change.clone();
+    recovery.approve(&create_genesis(), &create_node_key(OPERATOR_INDEX)).unwrap();
+    assert_eq!(recovery.change, expected);
     let mut foreign = Recovery { network_id: NetworkId([1; 32]), ..recovery.clone() };
     assert_refusal(committee.sign_as_survivors(&mut foreign, 0..1), "is for network");
     let mut altered =
@@ -251,6 +250,44 @@ fn certify_a_pending_change_of_the_committee_before_the_recovery() {
 }
 
 #[test]
+fn recover_from_ledgers_that_end_below_a_known_change() {
+    let committee = Committee::new(0..7);
+    committee.execute_block(6, Some(create_replacement().encoded));
+    let mut pending = committee.propose_recovery(6..7, true).unwrap();
+    committee.sign_as_survivors(&mut pending, 6..7).unwrap();
+    (7..SETTLEMENT_NODE_COUNT).chain([0]).for_each(|index| {
+        committee.open_node(index).sign_offline(&mut pending, &BTreeSet::new(), true).unwrap()
+    });
+    let mut later = committee.open_node(6).finish_recovery(&pending).unwrap();
+    let seals = Vec::from_iter((1..6).map(|index| committee.open_node(index).seal(true).unwrap()));
+    assert_refusal(
+        Recovery::propose(&mut later.clone(), &seals, Vec::new(), true),
+        "changes.json beside genesis.json",
+    );
+
+    let (shared_file, own_file) =
+        (committee.directory.path().join(CHANGES_FILE), committee.create_config(1).get_changes_file());
+    write_changes(&own_file, &later).unwrap();
+    assert_refusal(committee.propose_recovery(1..6, true), "seal again with --accept-loss");
+    assert_eq!(committee.open_node(1).discard_later_changes().unwrap().len(), 1);
+    write_changes(&shared_file, &later).unwrap();
+    assert_refusal(committee.open_node(1).discard_later_changes(), "change 1 is certified at height 3");
+    std::fs::copy(own_file, shared_file).unwrap();
+
+    assert!(committee.open_node(1).discard_later_changes().unwrap().is_empty());
+    let mut recovery = committee.propose_recovery(1..6, true).unwrap();
+    recovery.approve(&committee.genesis, &create_node_key(OPERATOR_INDEX)).unwrap();
+    committee.sign_as_survivors(&mut recovery, 1..6).unwrap();
+    for index in 8..14 {
+        std::fs::remove_dir_all(committee.create_config(index).data_directory).unwrap();
+        committee.open_node(index).sign_offline(&mut recovery, &BTreeSet::new(), true).unwrap();
+    }
+    later = committee.open_node(1).finish_recovery(&recovery).unwrap();
+    assert_eq!(*later.list_changes()[0].get_change(), recovery.change.unwrap().change);
+    assert!(!committee.open_node(1).is_sealed());
+}
+
+#[test]
 fn refuse_a_recovery_of_a_quorum_of_intact_nodes() {
     let committee = Committee::new(0..11);
     assert_refusal(committee.propose_recovery(0..11, false), "11 nodes are intact");
@@ -282,6 +319,8 @@ fn alter_approvals(recovery: &Recovery, alter: impl FnOnce(&mut SignedChange)) -
 #[test]
 fn execute_no_recovery_with_reordered_or_additional_approvals() {
     let (committee, mut recovery) = start_recovery_of_three_operators();
+    let third_operator = create_node_key(OPERATOR_INDEX + 2);
+    assert_refusal(recovery.approve(&committee.genesis, &third_operator), "already has its 2 approvals");
     let reordered = alter_approvals(&recovery, |signed| signed.signatures.reverse());
     let extended = alter_approvals(&recovery, |signed| {
         signed.add_signature(&create_node_key(OPERATOR_INDEX + 2));
