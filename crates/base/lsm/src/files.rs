@@ -47,6 +47,20 @@ pub(crate) fn verify_version_file(directory: &Path) -> Result<Option<TreeFile>, 
     verify_checksum(file.get_path(directory), checksum).map(|()| Some(file))
 }
 
+/// Fails with the path of a foreign entry among the tables, at which lsm-tree would panic or name no path.
+pub(crate) fn check_table_names(directory: &Path) -> Result<(), TreeError> {
+    for entry in fs::read_dir(directory.join(TABLES_DIRECTORY)).into_iter().flatten().flatten() {
+        let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+        // lsm-tree skips the metadata files of macOS.
+        if name != ".DS_Store" && !name.starts_with("._") && (name.parse::<u64>().is_err() || path.is_dir()) {
+            let source =
+                io::Error::other("it is not a table; move it away, and mount a volume at a higher directory");
+            return Err(TreeError::Io { path, source });
+        }
+    }
+    Ok(())
+}
+
 fn verify_checksum(path: PathBuf, checksum: u128) -> Result<(), TreeError> {
     let mut hasher = ChecksummedWriter::new(io::sink());
     match fs::File::open(&path).and_then(|mut file| io::copy(&mut file, &mut hasher)) {

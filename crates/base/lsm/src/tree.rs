@@ -12,7 +12,10 @@ use lsm_tree::{
     },
 };
 
-use crate::{TreeError, files::verify_version_file};
+use crate::{
+    TreeError,
+    files::{check_table_names, verify_version_file},
+};
 
 const DATA_BLOCK_BYTES: u32 = 4 << 10;
 const FILE_BYTES: u64 = 16 << 20;
@@ -43,6 +46,7 @@ impl Tree {
         let filter =
             FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(settings.filter_bits_per_key));
         verify_version_file(directory)?;
+        check_table_names(directory)?;
         // Ingested files use the settings of level 1 and are never pinned, so their filters are partitioned to fit the cache.
         let tree = Config::new(directory, sequence_counter.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(settings.cache_bytes)))

@@ -182,6 +182,12 @@ fn format_file_name(owner: &PublicKey, value: &RegisterValue, slot: u8) -> Strin
     format!("{owner}-{}-{slot}", value.index)
 }
 
+/// Returns whether `path` has a name of [`format_file_name`]. The directory may be a volume with entries of its own.
+fn is_register_file(path: &Path) -> bool {
+    let owner = path.file_name().and_then(|name| Some(name.to_str()?.split_once('-')?.0));
+    owner.is_some_and(|owner| owner.parse::<PublicKey>().is_ok())
+}
+
 /// Returns `content` without its final checksum, if that matches.
 fn strip_checksum(content: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = content.split_last_chunk()?;
@@ -212,7 +218,7 @@ impl RegisterStore {
         create_private_directory(&directory).map_err(FileError::from_io(&directory))?;
         for entry in fs::read_dir(&directory).map_err(FileError::from_io(&directory))? {
             let path = entry.map_err(FileError::from_io(&directory))?.path();
-            if path.ends_with(TABLE_FILE_NAME) {
+            if !is_register_file(&path) {
                 continue;
             }
             // A crash may have preceded its sync.
@@ -373,6 +379,10 @@ mod tests {
             }
 
             assert_eq!(read_version(), 1, "a damaged ciphertext of {byte_count} bytes was loaded");
+
+            fs::create_dir(directory.path().join("lost+found")).unwrap();
+            std::os::unix::fs::symlink("absent", directory.path().join("old-copy")).unwrap();
+            assert_eq!(read_version(), 1);
         }
     }
 

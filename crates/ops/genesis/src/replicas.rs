@@ -63,7 +63,12 @@ pub fn add_replicas(
         let mut config = NodeConfig { replica_index: Some(index), ..stored.clone() };
         if index > 0 {
             let data_directory = layout.get_data_directory(&format_replica_name(gateway, index));
-            if fs::read_dir(&data_directory).is_ok_and(|mut entries| entries.next().is_some()) {
+            if fs::read_dir(&data_directory)
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|entry| entry.file_name() != "lost+found")
+            {
                 let reason = format!(
                     "it holds an earlier replica's data, but {gateway} has one replica; move it away"
                 );

@@ -298,13 +298,15 @@ fn create_directory(path: &Path) -> Result<(), StorageError> {
     create_private_directory(path).map_err(StorageError::from_io(path))
 }
 
-/// An absent directory is empty.
+/// An absent directory is empty. A volume's `lost+found` is omitted, since only root may open it.
 pub fn list_paths(directory: &Path) -> Result<Vec<PathBuf>, StorageError> {
     if !is_present(directory)? {
         return Ok(Vec::new());
     }
     let paths = fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    paths.map_err(StorageError::from_io(directory))
+    let mut paths: Vec<_> = paths.map_err(StorageError::from_io(directory))?;
+    paths.retain(|path: &PathBuf| !path.ends_with("lost+found"));
+    Ok(paths)
 }
 
 fn sync_parent(path: &Path) -> Result<(), StorageError> {
@@ -391,6 +393,13 @@ mod tests {
             assert_eq!(root.path().join("second.json").exists(), step_count.is_none());
             assert_eq!(list_paths(&directory.path).unwrap(), [directory.path.join(APPLIED_FILE)]);
         }
+    }
+
+    #[test]
+    fn list_no_lost_and_found_directory() {
+        let root = tempfile::tempdir().unwrap();
+        ["lost+found", "log"].iter().for_each(|name| fs::create_dir(root.path().join(name)).unwrap());
+        assert_eq!(list_paths(root.path()).unwrap(), [root.path().join("log")]);
     }
 
     #[test]

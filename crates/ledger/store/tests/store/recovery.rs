@@ -264,6 +264,16 @@ fn refuse_old_and_repeated_nullifiers_in_blocks_that_are_large_enough_to_prefetc
 }
 
 #[test]
+fn name_a_foreign_entry_among_the_tables() {
+    let model = Model::new(1, 3);
+    let directory = create_store_directory(&model, StoreOptions::default());
+    let path = directory.path().join("tables/live/tables/lost+found");
+    fs::create_dir(&path).unwrap();
+    let error = Store::open(directory.path(), model.configuration.clone()).err().unwrap();
+    assert!(format!("{error:?}").contains("tables/live/tables/lost+found"), "{error:?}");
+}
+
+#[test]
 fn refuse_a_second_writer_and_another_network() {
     let other_genesis = Arc::new(create_genesis_spec(Parameters::default()).try_into().unwrap());
     for block_count in [0, 30] {
