@@ -57,6 +57,13 @@ R adds 1 ms of ledger time and starts no window, and the next block adds at most
 
 What remains: if survivors execute two different files and neither has six, only `--accept-loss` goes on. A disk that was rolled back and never started again is taken for a survivor's, and counts in B.
 
+Two ways to exclude that split were considered, and neither is built. A survivor that undoes R for an equal change with other approvals would have signed two headers of one height, and both could be
+certified. Survivors that sign in the order of their indexes, each only after all earlier ones, could not split. But every recovery would then follow a fixed order across firms, and each silent survivor would need a decision
+before anyone after it can sign. The split itself loses no receipt, since both sides share the parent.
+
+A recovery keeps receipts, but not every proof: six nodes hold each pack. Surviving ten lost disks would take 11 copies, or 83% more of the nodes' largest data, for what one archiver already keeps.
+Nor can it restore a market update that every holder has lost, since the ledger has only its digest. The operators' change file is then the only copy.
+
 ## Detecting a fork
 
 Comparing certificates at equal heights misses most forks, since a reader skips heights. Fetching every header would cost each reader ten a second. Instead a read names the reader's highest header, for 41 bytes and one hash at the node,

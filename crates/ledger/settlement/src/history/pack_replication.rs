@@ -216,6 +216,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no survivor holds the pack")]
+    fn keep_a_pack_after_the_loss_of_six_consecutive_disks() {
+        assert!(list_replica_nodes(|_| true).iter().any(|&node| node >= 6), "no survivor holds the pack");
+    }
+
+    #[test]
     fn store_a_pack_that_only_five_nodes_report() {
         let mut schedule = Schedule::new(15, 0);
         schedule.add_pack(0, true);

@@ -275,6 +275,16 @@ fn serve_balances_after_a_takeover_that_follows_a_trade_without_a_market_update(
 }
 
 #[test]
+#[should_panic(expected = "the order waits for an update that no node holds")]
+fn trade_a_bond_after_every_holder_has_lost_a_market_update() {
+    let mut fixture = Fixture::new_funded(2);
+    commit_update(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[1])));
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(20_000);
+    assert_eq!(fixture.count_trades(), 1, "the order waits for an update that no node holds");
+}
+
+#[test]
 fn apply_no_trade_of_a_lost_market_update_after_a_takeover() {
     let mut fixture = Fixture::new_funded(2);
     let roll = create_roll(&fixture, "2027-02-01");
