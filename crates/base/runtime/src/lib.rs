@@ -49,14 +49,14 @@ pub use log::{
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
 pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};
 pub use machine::*;
-pub use monitor::{MetricsSource, Monitor, Probe, ReplicaState, ReplicaStatus};
+pub use monitor::{DiskHealth, MetricsSource, Monitor, Probe, ReplicaState, ReplicaStatus};
 pub use node::{NodeContext, NodeProcess, run_node, run_node_with_services};
 pub use process::{initialize_node_process, raise_open_file_limit, wait_for_termination};
 pub use register::{
     REGISTER_COUNT, RegisterRequest, RegisterResponse, RegisterStore, RegisterValue, Registers, TimeProbe,
     get_max_register_bytes,
 };
-pub use status::{Abstention, Status, StatusRequest};
+pub use status::{Abstention, DiskFault, Status, StatusRequest};
 pub use sync_throttle::{SyncThrottle, install_sync_throttle, reserve_sync_delay};
 pub use table::{Rows, TABLE_DIRECTORY, TableReader};
 pub use workers::{Workers, lower_thread_priority};

@@ -20,14 +20,30 @@ pub struct Status {
     /// The highest certified height that the node holds. Outside the settlement committee it trails by seconds.
     pub height: Option<u64>,
     pub abstention: Option<Abstention>,
+    pub disk_fault: Option<DiskFault>,
     /// A gateway reports the oldest of its replicas'.
     pub release: Release,
 }
 
 impl Status {
     pub fn new(is_ready: bool, height: Option<u64>) -> Self {
-        Self { is_ready, height, abstention: None, release: Release::CURRENT }
+        Self { is_ready, height, abstention: None, disk_fault: None, release: Release::CURRENT }
     }
+
+    pub fn with_disk_fault(self, disk_fault: Option<DiskFault>) -> Self {
+        Self { is_ready: self.is_ready && disk_fault.is_none(), disk_fault, ..self }
+    }
+}
+
+/// Why a node cannot write to its data directory. Its text is the node's state.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display, strum::IntoStaticStr,
+)]
+#[strum(prefix = "disk-", serialize_all = "lowercase")]
+pub enum DiskFault {
+    Stalled,
+    Full,
+    Failed,
 }
 
 /// Why a settlement node that runs does not vote.

@@ -29,6 +29,7 @@ impl Row<'_> {
             (Membership::Retired, ..) => "retired",
             _ if self.is_stopped => "stopped",
             (_, Some(health), _) if health != ReplicaHealth::Active => health.into(),
+            (_, _, Some(Status { disk_fault: Some(fault), abstention: None, .. })) => fault.into(),
             (_, _, None) => "unresponsive",
             (_, Some(_), Some(status)) if status.is_ready => "active",
             (_, _, Some(status)) if status.is_ready => "ready",

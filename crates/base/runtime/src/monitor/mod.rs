@@ -3,6 +3,7 @@
 //! The server has its own thread, so it answers while the node recovers its disk or its event loop is stuck. It
 //! reads nothing until a request arrives.
 
+mod disk;
 pub(crate) mod process;
 mod replica;
 mod sources;
@@ -29,10 +30,11 @@ use vireo_metrics::Report;
 use vireo_protocol::Header;
 
 pub use self::{
+    disk::DiskHealth,
     replica::{ReplicaState, ReplicaStatus},
     sources::MetricsSource,
 };
-use crate::{HttpServer, NodeConfig, SystemClock, WallClock};
+use crate::{DiskFault, HttpServer, NodeConfig, SystemClock, WallClock};
 
 /// An event loop that takes longer to answer a probe is not live.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,6 +48,8 @@ enum Health {
     /// Another replica runs the gateway's event loop.
     Standby,
     Unresponsive,
+    /// It precedes every other state, since it may cause them, and no restart ends it.
+    DiskFault(DiskFault),
     CatchingUp,
     Ready,
 }
@@ -59,15 +63,16 @@ impl Health {
         self == Self::Ready
     }
 
-    fn create_response(self, is_passing: bool) -> (StatusCode, &'static str) {
+    fn create_response(self, is_passing: bool) -> (StatusCode, String) {
         let text = match self {
-            Self::Starting => "starting\n",
-            Self::Standby => "standby\n",
-            Self::Unresponsive => "unresponsive\n",
-            Self::CatchingUp => "catching-up\n",
-            Self::Ready => "ready\n",
+            Self::Starting => "starting",
+            Self::Standby => "standby",
+            Self::Unresponsive => "unresponsive",
+            Self::DiskFault(fault) => fault.into(),
+            Self::CatchingUp => "catching-up",
+            Self::Ready => "ready",
         };
-        (if is_passing { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, text)
+        (if is_passing { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, format!("{text}\n"))
     }
 }
 
@@ -113,6 +118,7 @@ impl<T: Clone> Cache<T> {
 
 struct Shared {
     data_directory: PathBuf,
+    disk_health: DiskHealth,
     probe_sender: parking_lot::Mutex<Option<mpsc::Sender<Probe>>>,
     get_replica_status: OnceLock<Box<dyn Fn() -> ReplicaStatus + Send + Sync>>,
     answer: Cache<(Health, Report)>,
@@ -121,10 +127,22 @@ struct Shared {
 
 impl Shared {
     fn get_replica_status(&self) -> Option<ReplicaStatus> {
-        self.get_replica_status.get().map(|get_status| get_status())
+        let mut status = self.get_replica_status.get()?();
+        if let Some(fault) = self.disk_health.get_fault() {
+            status.obstacle = Some(format!("{fault}: it cannot write to data_directory"));
+            if status.state == ReplicaState::Standby {
+                status.state = ReplicaState::Recovering;
+            }
+        }
+        Some(status)
     }
 
     async fn probe_node(&self) -> (Health, Report) {
+        let (health, report) = self.probe_event_loop().await;
+        (self.disk_health.get_fault().map_or(health, Health::DiskFault), report)
+    }
+
+    async fn probe_event_loop(&self) -> (Health, Report) {
         if self.get_replica_status().is_some_and(|status| status.state == ReplicaState::Standby) {
             return (Health::Standby, Report::default());
         }
@@ -167,8 +185,13 @@ pub struct Monitor {
 impl Monitor {
     /// The calling thread must be outside any async runtime.
     pub fn start(config: &NodeConfig) -> anyhow::Result<Self> {
+        Self::start_with(config, DiskHealth::start(config.data_directory.clone())?)
+    }
+
+    fn start_with(config: &NodeConfig, disk_health: DiskHealth) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
             data_directory: config.data_directory.clone(),
+            disk_health,
             probe_sender: Default::default(),
             get_replica_status: OnceLock::new(),
             answer: Cache(Mutex::default()),
@@ -184,6 +207,10 @@ impl Monitor {
         };
         let server = config.metrics_listen_address.map(start_server).transpose();
         Ok(Self { _server: server.context("cannot serve metrics_listen_address")?, shared })
+    }
+
+    pub fn get_disk_health(&self) -> DiskHealth {
+        self.shared.disk_health.clone()
     }
 
     /// Serves the result of `get_status`, which runs on the monitor's thread. Only the first call takes effect.
@@ -225,11 +252,39 @@ async fn check_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse
 mod tests {
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn follow_a_node_from_its_start_until_its_event_loop_is_stuck_and_ends() {
+    fn start_monitor(check_disk: fn() -> std::io::Result<()>) -> Monitor {
         let config = "name = 'a'\nrole = 'challenger'\nkey_file = 'a'\ndata_directory = 'a'\ngenesis_file = 'a'\n\
                       addresses_file = 'a'\nlisten_address = '127.0.0.1:0'\nworker_thread_count = 1";
-        let monitor = Monitor::start(&toml::from_str(config).unwrap()).unwrap();
+        let disk_health = DiskHealth::start_checks(Duration::from_millis(1), check_disk).unwrap();
+        Monitor::start_with(&toml::from_str(config).unwrap(), disk_health).unwrap()
+    }
+
+    #[tokio::test]
+    async fn report_a_full_disk_although_the_event_loop_is_ready() {
+        let monitor = start_monitor(|| Err(std::io::ErrorKind::StorageFull.into()));
+        while monitor.get_disk_health().get_fault().is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let mut probes = monitor.open_probes();
+        let answer = async { probes.recv().await.unwrap().send_answer(true, None, Report::default()) };
+        let ((health, _), ()) = tokio::join!(monitor.shared.probe_node(), answer);
+        assert_eq!(
+            health.create_response(health.is_ready()),
+            (StatusCode::SERVICE_UNAVAILABLE, "disk-full\n".to_owned())
+        );
+        assert!(health.is_live());
+
+        monitor.serve_replica_status(|| ReplicaStatus {
+            state: ReplicaState::Standby,
+            ..ReplicaStatus::default()
+        });
+        let ReplicaStatus { state, obstacle, .. } = monitor.shared.get_replica_status().unwrap();
+        assert!(state == ReplicaState::Recovering && obstacle.unwrap().starts_with("disk-full"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn follow_a_node_from_its_start_until_its_event_loop_is_stuck_and_ends() {
+        let monitor = start_monitor(|| Ok(()));
         let read_health = async || {
             tokio::time::sleep(2 * CACHE_LIFETIME).await;
             let (health, _) = monitor.shared.probe_node().await;

@@ -47,7 +47,7 @@ use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Configuration;
-use vireo_runtime::{Abstention, Addresses, Monitor, NodeConfig, WallClock};
+use vireo_runtime::{Abstention, Addresses, DiskHealth, Monitor, NodeConfig, WallClock};
 use vireo_store::StoreReader;
 use vireo_transport::{Endpoint, EndpointConfig};
 
@@ -106,6 +106,7 @@ struct Shared {
     /// Why the node does not vote, if only other nodes or a recovery can change that.
     abstention: Mutex<Option<Abstention>>,
     participation: Participation,
+    disk_health: DiskHealth,
     clock_steps: Arc<ClockStepFilter>,
     ingress_refusals: metrics::IngressRefusals,
 }
@@ -121,7 +122,9 @@ impl Shared {
 
     /// Until the node has backfilled, removing another could lose history.
     fn is_ready(&self) -> bool {
-        self.is_voting() && self.participation.is_active() && self.history.has_backfilled()
+        self.is_voting()
+            && self.participation.is_active(self.get_certified_height())
+            && self.history.has_backfilled()
     }
 
     fn is_voting(&self) -> bool {
@@ -273,6 +276,7 @@ impl<'a> Node<'a> {
             voting: OnceLock::new(),
             abstention: Mutex::new(self.abstention),
             participation: Participation::default(),
+            disk_health: monitor.get_disk_health(),
             clock_steps: self.clock_steps,
             ingress_refusals: Default::default(),
         });

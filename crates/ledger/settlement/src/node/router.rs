@@ -72,6 +72,7 @@ impl Router {
                 let status = Status {
                     abstention: *shared.abstention.lock(),
                     ..Status::new(shared.is_ready(), Some(shared.get_certified_height()))
+                        .with_disk_fault(shared.disk_health.get_fault())
                 };
                 shared.endpoint.send(Envelope::new(envelope.peer, &status));
             }
