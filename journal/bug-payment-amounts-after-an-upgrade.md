@@ -13,3 +13,6 @@ The wallets start empty, so everything that follows from events is rebuilt.
 **Cost.** That upgrade takes as long as a restore from the seeds. A checkpoint that an earlier release has migrated does not show the gap, so it is left alone.
 
 **Test.** `recover_the_amount_of_a_payment_and_the_id_of_a_claim_that_a_version_3_checkpoint_covers`.
+
+The same tester once saw a null amount in a live event only. That event was built before its debit was indexed, and now gets the debit directly:
+`report_the_amount_of_a_released_transfer_in_its_live_event`.

@@ -140,8 +140,10 @@ pub(crate) fn create_trade_updates(
     first_sequence: u64,
     receipts: &[Arc<Receipt>],
 ) -> TradeUpdates {
-    let payments =
-        receipts.iter().filter_map(|receipt| create_payment_update(context, account, receipt)).collect();
+    let payments = receipts
+        .iter()
+        .filter_map(|receipt| create_payment_update(context, account, receipt, None))
+        .collect();
     let account = &context.accounts[account];
     let events = receipts.iter().map(|receipt| (&*account.keys, receipt.get_event()));
     let opened_events = open_events(events, &mut context.rng);

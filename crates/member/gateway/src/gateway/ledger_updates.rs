@@ -222,7 +222,7 @@ impl GatewayCore {
                 dealers.handle_ledger_refusal(context, &reference, attempt, refusal, account);
             }
             Event::PaymentApplied(ref effects) => {
-                let update = create_payment_update(context, account, receipt).map(Box::new);
+                let update = create_payment_update(context, account, receipt, debit).map(Box::new);
                 if let Some(coupon) = update.as_ref().and_then(|update| update.coupon.as_ref()) {
                     context.accounts[account].entitlements.record_payment(&effects.sender, coupon);
                 }

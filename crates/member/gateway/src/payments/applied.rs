@@ -76,25 +76,33 @@ pub(super) fn find_applied_sequence(context: &Context, nullifier: &Nullifier) ->
     }
 }
 
-fn open_terms(context: &mut Context, account: AccountIndex, effects: &PaymentEffects) -> PaymentTerms {
+fn open_terms(
+    context: &mut Context,
+    account: AccountIndex,
+    effects: &PaymentEffects,
+    debit: Option<u64>,
+) -> PaymentTerms {
     let mut terms =
         PaymentTerms::open(effects, &context.accounts[account].keys, &context.market, &mut context.rng);
     if let [item] = &mut terms.items[..]
         && effects.sender == context.accounts[account].keys.get_account()
     {
-        item.amount = item.amount.or_else(|| context.history.get_payment(&effects.nullifier)?.debit);
+        item.amount =
+            item.amount.or(debit).or_else(|| context.history.get_payment(&effects.nullifier)?.debit);
     }
     terms
 }
 
-/// Returns `None` for another event, and for a split, which changes no balance.
+/// Returns `None` for another event, and for a split, which changes no balance. `debit` is the [`SentPayment::debit`]
+/// of an event that is not indexed yet.
 pub(crate) fn create_payment_update(
     context: &mut Context,
     account: AccountIndex,
     receipt: &Receipt,
+    debit: Option<u64>,
 ) -> Option<PaymentUpdate> {
     let Event::PaymentApplied(effects) = receipt.get_event() else { return None };
-    let terms = (!is_split(effects)).then(|| open_terms(context, account, effects))?;
+    let terms = (!is_split(effects)).then(|| open_terms(context, account, effects, debit))?;
     let (purpose, coupon) = match &terms.remittance {
         Some(Remittance::Decision { is_approved: true, .. }) => {
             (Some(PaymentPurpose::WithdrawalApproved), None)
@@ -177,7 +185,7 @@ impl PaymentRequest {
                 Some(*change == BondChange::Withdrawal(*amount))
             }
             (Purpose::Payment { kind, asset, payee, amounts }, Event::PaymentApplied(effects)) => {
-                let terms = open_terms(context, self.account, effects);
+                let terms = open_terms(context, self.account, effects, None);
                 let [item] = &terms.items[..] else { return Some(false) };
                 match item.amount {
                     _ if (effects.kind, terms.payee, item.asset) != (*kind, payee.account, *asset) => {

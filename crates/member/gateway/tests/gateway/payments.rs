@@ -205,6 +205,21 @@ pub fn submit_released_transfer(fixture: &mut Fixture) {
 }
 
 #[test]
+fn report_the_amount_of_a_released_transfer_in_its_live_event() {
+    let mut fixture = Fixture::new(6);
+    submit_released_transfer(&mut fixture);
+    fixture.run_for(1_000);
+
+    let amounts = fixture.events.iter().filter_map(|event| match &event.kind {
+        EventKind::Payment { kind: PaymentKind::Transfer, update, .. } if event.member.as_str() == CLIENT => {
+            Some(update.as_ref()?.items[0].amount)
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(amounts), [Some(300)]);
+}
+
+#[test]
 fn compare_a_repeated_id_with_a_released_transfer_whose_memo_the_sender_cannot_open() {
     let mut fixture = Fixture::new(6);
     submit_released_transfer(&mut fixture);
