@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use vireo_harness::{
-    network::Profile,
+    network::{Profile, ReplicaCount},
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
 
@@ -96,7 +96,10 @@ fn list_field(page: &Value, field: &str) -> Vec<Value> {
 #[test]
 fn refuse_exactly_the_positions_that_a_recovery_has_discarded() {
     let directory = TestDirectory::for_member("client-1");
-    directory.create_network(&create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap()));
+    let mut spec = create_sandbox_spec(Profile::parse_argument("1x1x1").unwrap());
+    // `call_node` knows one address of each node, and a slow disk would move a replicated gateway to another.
+    (spec.topology.replica_count, spec.quote_timeout_ms) = (Some(ReplicaCount::One), 4_000);
+    directory.create_network(&spec);
     let key = directory.run_vireo("drop-copy create-key --output reader.key");
     for index in 0..7 {
         directory.run_vireo(&format!(
