@@ -25,5 +25,5 @@ consistently slow nodes never completed one. A timed-out request now only frees 
 The issuer's wait of 10 s after a gap in its reads stays. Another process may have paid the coupon under another of its dates meanwhile, and gateways
 repeat their claims every 2 s, so the wait only delays. `vireo_issuer_waiting` and `vireo_gateway_unpaid_coupon_age_seconds` now show the stage.
 
-`pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement` is replaced by a test of the metric: the same two listings can mean a moved or an added
+`pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement` is expected to fail, beside a test of the metric: the same two listings can mean a moved or an added
 coupon, and paying an added one would create cash without the issuer's consent.

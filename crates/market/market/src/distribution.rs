@@ -142,6 +142,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the coupon is not half of the rate")]
+    fn pay_an_equal_february_coupon_under_rules_2() {
+        let (issue_date, maturity_date) = (parse_date("2025-08-31"), parse_date("2030-08-31"));
+        let (rate, frequency) = ("6".parse().unwrap(), CouponFrequency::Semiannual);
+        let bond = BondInstrument::new(rate, frequency, DayCount::Thirty360Us, issue_date, maturity_date);
+        let amount =
+            bond.find_coupon(parse_date("2027-02-28")).unwrap().compute_amount(6_000, create_rules(2));
+        assert_eq!(amount, Some(180), "the coupon is not half of the rate");
+    }
+
+    #[test]
     fn detach_each_coupon_once_when_the_accrued_interest_turns_negative() {
         let (bond, mut coupon_count) = (create_bond(), 0);
         for previous_date in parse_date("2008-01-01").0.series(jiff::Span::new().days(1)).take(1_600) {

@@ -217,6 +217,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the repeat conflicts")]
+    fn accept_a_sorted_repeat_of_an_order_that_was_stored_with_six_unsorted_dealers() {
+        assert!(is_repetition("fedcba", "abcdef"), "the repeat conflicts");
+    }
+
+    #[test]
     fn name_the_sequence_of_dealers_as_a_cause_of_a_conflict_only_for_more_than_five() {
         for (stored_dealers, dealers, is_cause_expected) in
             [("fedcba", "abcdef", true), ("edcba", "abcdf", false)]

@@ -979,6 +979,15 @@ fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
 }
 
 #[test]
+#[should_panic(expected = "the moved coupon is unpaid")]
+fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
+    let mut fixture = create_fixture(1);
+    move_announced_period(&mut fixture);
+
+    assert_ne!(read_cash(&mut fixture)[1..], [0; 2], "the moved coupon is unpaid");
+}
+
+#[test]
 fn report_a_moved_coupon_as_unannounced_until_the_issuer_announces_it() {
     let mut fixture = create_fixture(1);
     let read_count = |fixture: &mut Fixture| {

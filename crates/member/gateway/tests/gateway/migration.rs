@@ -428,3 +428,28 @@ fn keep_the_kill_switch_of_a_version_4_log_although_an_empty_standby_has_started
     let reply = fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) });
     assert_eq!(reply, Ok(Reply::Controls(controls)));
 }
+
+#[test]
+#[should_panic(expected = "the backup has brought back its kill switch")]
+fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgrade() {
+    let (mut fixture, gateway) = (Fixture::new(1), get_gateway(CLIENT));
+    let (network_id, client) =
+        (*fixture.network.configuration.get_network_id(), derive_test_keys(CLIENT).get_account());
+    let [backup_entry, later_entry] = [true, false].map(|is_kill_switch_on| {
+        let changes = (1u32, 4u8, client, Controls { is_kill_switch_on, ..Controls::default() });
+        encode(&(4u32, network_id, 0u64, 0u8, changes))
+    });
+    let mut read_kill_switch = |entries: Vec<Vec<u8>>| {
+        fixture.simulation.restore_disk(gateway, DiskCopy::from_entries(entries));
+        fixture.simulation.restart_node(gateway);
+        fixture.run_for(1_000);
+        match fixture.send_call(CLIENT, Call::GetControls { member: parse_member(CLIENT) }) {
+            Ok(Reply::Controls(controls)) => controls.is_kill_switch_on,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    };
+
+    assert!(!read_kill_switch(vec![backup_entry.clone(), later_entry]));
+
+    assert!(!read_kill_switch(vec![backup_entry]), "the backup has brought back its kill switch");
+}

@@ -135,7 +135,20 @@ fn release_the_dealer_when_its_price_expires_during_a_halt() {
 
 #[test]
 fn trade_no_signed_quote_whose_lifetime_ends_during_a_halt() {
-    let mut fixture = Fixture::new_funded(3);
+    check_quote_lifetime_in_halt(Fixture::new_funded(3));
+}
+
+#[test]
+#[should_panic(expected = "the quote has traded after its lifetime")]
+fn trade_no_signed_quote_whose_lifetime_ends_during_a_halt_under_rules_2() {
+    let spec = vireo_protocol::GenesisSpec {
+        version: 2,
+        ..vireo_prover::testing::create_genesis_spec(Default::default())
+    };
+    check_quote_lifetime_in_halt(Fixture::from_genesis(3, spec, false).fund_members());
+}
+
+fn check_quote_lifetime_in_halt(mut fixture: Fixture) {
     for dealer in DEALERS {
         let limits = DealerLimits { quote_lifetime_ms: Some(3_000), ..Default::default() };
         fixture.send_call(dealer, Call::SetDealerLimits { member: parse_member(dealer), limits }).unwrap();

@@ -295,6 +295,16 @@ fn refuse_a_price_that_is_altered_within_the_rounding_of_its_cash() {
 }
 
 #[test]
+#[should_panic(expected = "an altered price verifies")]
+fn refuse_an_altered_price_in_a_disclosure_without_a_memo_key() {
+    let mut chain = TestChain::new(TestNetwork::default());
+    let mut disclosure =
+        Disclosure { auction: None, memo_key: None, ..disclose_bond_trade(&mut chain, "A1", Mode::Proven) };
+    disclosure.memo.lines[0].price += 1;
+    assert!(verify_disclosure(&chain, &disclosure).is_err(), "an altered price verifies");
+}
+
+#[test]
 fn show_only_the_price_range_of_a_disclosure_without_a_memo_key() {
     let mut chain = TestChain::new(TestNetwork::default());
     let mut disclosure =
