@@ -53,7 +53,8 @@ fn keep_the_declaration_of_every_released_message_and_record() {
 /// The snapshot has the declarations of that commit on which its stored data depends.
 #[test]
 fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
-    const RENAMINGS: [(&str, &str); 6] = [
+    const RENAMINGS: [(&str, &str); 7] = [
+        ("DisputeCursor(u64)", "DisputeSequence(u64)"),
         ("FailureReplicated", "FailureCopied"),
         ("Replicated(", "Copied("),
         ("ReplicaProgress", "CopyProgress"),
@@ -65,7 +66,7 @@ fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
         // Its first variants are those of `Mode`.
         ("mode: Mode, path_count", "mode: OrderMode, path_count"),
     ];
-    const CHANGED_DECLARATIONS: [&str; 19] = [
+    const CHANGED_DECLARATIONS: [&str; 20] = [
         // `storage/version6.rs` of the gateway converts these.
         "gateway: struct Checkpoint",
         "gateway: struct PaymentIndex",
@@ -89,6 +90,7 @@ fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
         "protocol: struct BondOperation ",
         "protocol: struct InstructionBatch ",
         "protocol: struct Payment ",
+        "reports: struct Checkpoint ",
         "reports: struct Trade ",
     ];
     let rename = |text: String, (old, new): (&str, &str)| text.replace(old, new);
