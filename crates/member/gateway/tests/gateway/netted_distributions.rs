@@ -138,3 +138,19 @@ fn pay_the_buyer_the_coupon_of_a_trade_that_fails_across_its_record_time() {
         "the buyer has paid the accrued interest, and has no coupon"
     );
 }
+
+#[test]
+#[should_panic(expected = "the trade has not settled")]
+fn settle_a_trade_whose_coupon_a_holiday_has_moved_to_the_seller() {
+    let mut fixture = create_fixture(6);
+    announce_coupon(&mut fixture);
+    let cash = fixture.book_trade("order", Side::Buy, MILLION, 1).lines[0].cash;
+    change_market(&mut fixture, MarketChange::AddHoliday(parse_date(HOLIDAY)));
+
+    fixture.roll_date(VALUE_DATE);
+    fixture.run_for(TWO_PASSES_MS);
+    roll_to_coupon_date(&mut fixture);
+
+    assert_eq!(fixture.get_balance(CLIENT, BOND_ID)[0], MILLION, "the trade has not settled");
+    assert_eq!(read_cash(&mut fixture)[0], 11 * MILLION - cash + COUPON_PER_MILLION);
+}
