@@ -58,7 +58,9 @@ pub(crate) fn infer_date_order(text: &str) -> Option<DateOrder> {
 
 /// Parses `text`. `get_order` returns the file's order of day and month, and is called only if it matters.
 pub fn parse_date(text: &str, get_order: impl FnOnce() -> Option<DateOrder>) -> Result<Date, DateError> {
-    if let Some(date) = text.parse().ok().or_else(|| parse_formats(text, &UNAMBIGUOUS_FORMATS)) {
+    if let Some(date) = (text.parse().ok().or_else(|| parse_utc_midnight(text)))
+        .or_else(|| parse_formats(text, &UNAMBIGUOUS_FORMATS))
+    {
         return Ok(date);
     }
     match (DateOrder::DayFirst.parse_date(text), DateOrder::MonthFirst.parse_date(text)) {
@@ -69,6 +71,12 @@ pub fn parse_date(text: &str, get_order: impl FnOnce() -> Option<DateOrder>) -> 
         },
         (day_first, month_first) => day_first.or(month_first).ok_or(DateError::Malformed),
     }
+}
+
+/// JavaScript and databases export a date as midnight UTC. Any other UTC time may be local midnight of another date.
+fn parse_utc_midnight(text: &str) -> Option<Date> {
+    let date_time = jiff::tz::Offset::UTC.to_datetime(text.parse().ok()?);
+    (date_time.time() == civil::Time::midnight()).then(|| date_time.date().into())
 }
 
 fn parse_formats(text: &str, formats: &[&str]) -> Option<Date> {
@@ -91,6 +99,8 @@ mod tests {
             "20300515",
             "2030/05/15",
             "2030-05-15T00:00:00",
+            "2030-05-15T00:00:00Z",
+            "2030-05-15T00:00:00.000Z",
             "15.05.2030",
             "15/05/2030",
             "5/15/2030 0:00",
@@ -103,7 +113,7 @@ mod tests {
 
     #[test]
     fn refuse_dates_that_need_a_guess() {
-        for text in ["15/05/30", "15-May-30", "30-05-15", "2030-02-30", "47618", ""] {
+        for text in ["15/05/30", "15-May-30", "30-05-15", "2030-02-30", "47618", "2030-05-14T22:00:00Z", ""] {
             assert_eq!(parse_date(text, || None), Err(DateError::Malformed), "text={text}");
         }
         assert!(matches!(parse_date("01/02/2030", || None), Err(DateError::Ambiguous { .. })));

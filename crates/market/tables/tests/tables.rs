@@ -447,3 +447,19 @@ fn refuse_an_id_with_decomposed_letters() {
     let error = read_ids("id,amount\nDEP-Zu\u{308}rich,1\n", &[]).unwrap_err();
     assert!(error.message.contains("NFC"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "a Windows-1252 amount is refused")]
+fn read_an_amount_with_no_break_spaces_in_windows_1252() {
+    let read_amount = |bytes: &[u8]| {
+        let (file, mut amount) = (write_file(""), 0);
+        std::fs::write(&file, bytes).unwrap();
+        let parse_amount = |text: &str| vireo_market::parse_amount(text, 2);
+        Table::open(file.path(), &SCHEMA)?
+            .visit_rows(|row| row.parse_number(AMOUNT, parse_amount).map(|value| amount = value))
+            .map(|()| amount)
+    };
+    assert_eq!(read_amount("id;amount\nA;1\u{a0}000\u{a0}000,00\n".as_bytes()).unwrap(), 100_000_000);
+    let result = read_amount(b"id;amount\nA;1\xa0000\xa0000,00\n");
+    assert_eq!(result.expect("a Windows-1252 amount is refused"), 100_000_000);
+}
