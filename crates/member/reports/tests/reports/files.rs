@@ -249,6 +249,24 @@ fn write_nothing_if_an_amount_exceeds_the_schema() {
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
 }
 
+#[test]
+fn fill_an_empty_directory_behind_a_link_and_refuse_it_afterwards() {
+    use std::os::unix::fs::{MetadataExt, symlink};
+    let (mut fixture, [target, parent]) = (Fixture::new(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    fixture.deposit_cash("client-0", 1);
+    let (statement, link) = (fixture.create_statement("client-0", 0), parent.path().join("latest"));
+    symlink(&target, &link).unwrap();
+    let inode = fs::metadata(&target).unwrap().ino();
+    let write_files =
+        || write_statement_files(&statement, fixture.get_market(), &OrderIds::new(), false, &link);
+
+    let file_count = write_files().unwrap();
+
+    assert_eq!(write_files().unwrap_err().source.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+    assert_eq!((read_files(&target).len(), fs::metadata(&link).unwrap().ino()), (file_count, inode));
+    assert_eq!(fs::metadata(link.join("balances.csv")).unwrap().mode() & 0o777, 0o600);
+}
+
 /// Pays `client-1` USD 3.50, with a remittance that lists deposits of 1.00 and 2.50.
 fn pay_batch(fixture: &mut Fixture, sender: &str, kind: PaymentKind, funding: Funding) {
     let network = &mut fixture.chain.network;
