@@ -170,13 +170,15 @@ impl NetworkFiles {
     }
 
     /// Adds the changes that any settlement node reports to `configuration`. It also works without a quorum.
-    pub async fn read_reported_changes(&mut self) -> Result<()> {
+    ///
+    /// Returns the wall time of the latest block, if a quorum has answered.
+    pub async fn read_reported_changes(&mut self) -> Result<Option<u64>> {
         let (addresses, timeout) = (self.endpoints.create_address_book(), self.timeout.min(CHANGES_TIMEOUT));
         let mut ledger = LedgerReader::start(self.configuration.clone(), addresses, timeout).await?;
         // Each change is certified, so only the header needs a quorum.
-        drop(ledger.read_latest_header().await);
+        let latest = ledger.read_latest_header().await.ok();
         self.configuration = ledger.get_configuration().clone();
-        Ok(())
+        Ok(latest.map(|header| header.wall_time_ms))
     }
 
     pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {

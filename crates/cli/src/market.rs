@@ -140,7 +140,9 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             InvalidArgument::new("--key", format!("the market's price publisher is {expected_key}")).into()
         );
     }
-    network.read_reported_changes().await?;
+    // No later publication can have an earlier time, so this host's clock dates one only while the ledger has no quorum.
+    let start_unix_ms =
+        network.read_reported_changes().await?.unwrap_or_else(|| SystemClock.get_unix_time_ms());
     let price_table = arguments.prices.map(|path| open_price_table(&path, options)).transpose()?;
     let currency_table = arguments.currencies.map(|path| open_currency_table(&path, options)).transpose()?;
     let tables = price_table.iter().chain(&currency_table);
@@ -161,9 +163,8 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             (price_count, currency_count) = (changes.prices.len(), changes.currency_values.len())
         })
     };
-    let (market, Delivery { stored_count, holder_count, unconfirmed_venues }) = create_publisher(&network)
-        .publish_prices(market, &signing_key, SystemClock.get_unix_time_ms(), count_changes)
-        .await?;
+    let (market, Delivery { stored_count, holder_count, unconfirmed_venues }) =
+        create_publisher(&network).publish_prices(market, &signing_key, start_unix_ms, count_changes).await?;
     merge_and_save_market(&network, &market)?;
     anyhow::ensure!(
         unconfirmed_venues.is_empty(),

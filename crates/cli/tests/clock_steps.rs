@@ -220,3 +220,23 @@ fn export_each_trade_under_its_own_date_after_a_clock_correction() {
         assert_eq!(trade_dates, [date, date]);
     }
 }
+
+#[test]
+fn date_prices_by_the_ledger_although_the_publishers_clock_is_a_year_ahead() {
+    let network = SteppedNetwork::start();
+    let directory = &network.directory;
+    fs::write(directory.get_path("prices.csv"), "instrument_id,reference_price\nEURUSD,1.1012\n").unwrap();
+    let mut command = directory.create_command("market publish-prices --prices prices.csv");
+    command.env("LD_PRELOAD", format!("/usr/lib/{ARCH}-linux-gnu/faketime/libfaketimeMT.so.1"));
+
+    let output =
+        command.envs([("FAKETIME", "+365d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]).output().unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    let market = directory.read_json("market show", 0);
+    let published_at: jiff::Timestamp = market["prices_published_at"].as_str().unwrap().parse().unwrap();
+    assert!(
+        published_at.duration_since(jiff::Timestamp::now()).as_secs().abs() < HOUR_SECONDS,
+        "{published_at}"
+    );
+}
