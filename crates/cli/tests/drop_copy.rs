@@ -253,6 +253,19 @@ fn return_to_no_ended_day_after_a_change_of_the_time_zone() {
             test.read_json(&format!("drop-copy export {SOURCE} --date {date} --output {date}.csv"), 0);
         assert_eq!([&result["trade_count"], &result["has_day_ended"]], [&json!(0), &json!(true)], "{date}");
     }
+    // A search for a date first reads the highest power of two, which must therefore follow the change.
+    let read_height = |name: &str| {
+        test.read_json(&format!("statement --output {name}"), 0)["closing_height"].as_u64().unwrap()
+    };
+    let mut height = read_height("changed");
+    let min_height = height.next_power_of_two();
+    while height < min_height {
+        test.run_vireo(&format!("wallet transfer --id {height} --to client-2 --asset USD --amount 1"));
+        height = read_height(&format!("after-{height}"));
+    }
+    let date = (time + jiff::SignedDuration::from_hours(14)).strftime("%F");
+    let statement = test.read_json(&format!("statement --output last --date {date} --height {height}"), 0);
+    assert!(statement["opening_height"].as_u64().unwrap() < min_height, "{statement}");
 }
 
 #[test]

@@ -153,16 +153,12 @@ impl TradeSource {
         self.search_headers(|_, header| header.ledger_time_ms >= ledger_time_ms).await
     }
 
-    /// Returns the date of a block. A change to a time zone further west does not return to a day that has ended.
     fn get_header_date(&self, header: &Header) -> Date {
-        let changes = self.ledger.get_configuration().list_changes();
-        let zone_changes = self.market.history.superseded_time_zones.iter().filter_map(|(_, time_ms)| {
-            let index = changes.partition_point(|change| change.get_header().ledger_time_ms < *time_ms);
-            Some(changes.get(index)?.get_header()).filter(|change| change.height < header.height)
-        });
-        let get_date =
-            |header: &Header| self.market.get_block_date(header.wall_time_ms, header.ledger_time_ms);
-        zone_changes.map(get_date).fold(get_date(header), Date::max)
+        self.market.get_report_date(
+            self.ledger.get_configuration(),
+            header.wall_time_ms,
+            header.ledger_time_ms,
+        )
     }
 
     fn compute_midnight_ms(&self, date: Date) -> u64 {

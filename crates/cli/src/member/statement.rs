@@ -155,7 +155,11 @@ async fn read_period<'a>(
         let mut search = DateSearch::new(date, period.height, latest.height);
         while let Some(height) = search.find_next_height() {
             let header = ledger.read_header(height).await?;
-            search.record_date(market.get_block_date(header.wall_time_ms, header.ledger_time_ms));
+            search.record_date(market.get_report_date(
+                ledger.get_configuration(),
+                header.wall_time_ms,
+                header.ledger_time_ms,
+            ));
         }
         (opening_height, closing_height) =
             search.finish().map_err(|error| InvalidArgument::new("--date", error.to_string()))?;

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use jiff::{Timestamp, tz};
 use serde::{Deserialize, Serialize};
+use vireo_protocol::Configuration;
 
 use crate::{
     Date, Market,
@@ -96,5 +97,25 @@ impl Market {
         (superseded.find(|(_, superseded_at_ms)| ledger_time_ms <= *superseded_at_ms))
             .map_or(&self.calendar.time_zone, |(time_zone, _)| time_zone)
             .get_date(wall_time_ms)
+    }
+
+    /// Returns the date whose reports cover a block. Unlike [`Self::get_block_date`], it does not return to a date that has ended
+    /// when the time zone moves west.
+    pub fn get_report_date(
+        &self,
+        configuration: &Configuration,
+        wall_time_ms: u64,
+        ledger_time_ms: u64,
+    ) -> Date {
+        let changes = configuration.list_changes();
+        let change_times_ms = self.history.superseded_time_zones.iter().map(|(_, time_ms)| *time_ms);
+        (change_times_ms.filter(|time_ms| *time_ms < ledger_time_ms))
+            .filter_map(|time_ms| {
+                changes.get(changes.partition_point(|change| change.get_header().ledger_time_ms < time_ms))
+            })
+            .map(|change| {
+                self.get_block_date(change.get_header().wall_time_ms, change.get_header().ledger_time_ms)
+            })
+            .fold(self.get_block_date(wall_time_ms, ledger_time_ms), Date::max)
     }
 }

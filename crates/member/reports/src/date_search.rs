@@ -14,7 +14,8 @@ pub enum DateError {
 
 /// Two binary searches: for the last block before the date, and then for the last one up to its end.
 ///
-/// They fix one bit of the height at a time, so a longer ledger gives the same result even if a clock has stepped back.
+/// They fix one bit of the height at a time, so consecutive dates leave no gap even if a clock has stepped back. A longer ledger
+/// gives the same result unless one of its added blocks has this date or an earlier one.
 pub struct DateSearch {
     date: Date,
     max_height: u64,

@@ -7,6 +7,7 @@ use vireo_gateway::front_end::Reservation;
 use vireo_market::{Date, Market};
 use vireo_reports::{BlockTime, DateSearch, StatementBuilder, format_time, list_statement_files};
 
+use super::trades::load_configuration;
 use crate::{
     error::{Error, ErrorCode, ErrorResponse, Result},
     extract::{Caller, Query},
@@ -93,10 +94,11 @@ async fn find_heights(
     if after_height.is_some() {
         return Err(Error::for_field("after_height", "it cannot be combined with date"));
     }
-    let mut search = DateSearch::new(date, height, latest_height);
+    let (mut search, configuration) =
+        (DateSearch::new(date, height, latest_height), load_configuration(caller)?);
     while let Some(height) = search.find_next_height() {
         let (wall_time_ms, ledger_time_ms) = caller.client.get_block_times_ms(height).await?;
-        search.record_date(market.get_block_date(wall_time_ms, ledger_time_ms));
+        search.record_date(market.get_report_date(&configuration, wall_time_ms, ledger_time_ms));
     }
     search.finish().map_err(|error| Error::for_field("date", error))
 }

@@ -51,7 +51,7 @@ fn report_storage_error(error: impl Into<anyhow::Error>) -> Error {
 }
 
 /// Returns the configuration with the changes that the core has stored since the start.
-fn load_configuration(caller: &Caller) -> Result<Arc<Configuration>> {
+pub(super) fn load_configuration(caller: &Caller) -> Result<Arc<Configuration>> {
     let mut configuration = caller.configuration.clone();
     read_changes(&caller.data_directory.join(CHANGES_FILE), &mut configuration)
         .map_err(report_storage_error)?;
