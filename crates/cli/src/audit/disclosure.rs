@@ -89,7 +89,7 @@ pub async fn disclose_trade(
     ))
 }
 
-/// Returns `disclosure` with the first valid notice in `auction_directory`, or else at the client's gateway.
+/// Returns `disclosure` with the first valid notice in `auction_directory`, or else at any replica of the client's gateway.
 async fn add_auction(
     network: &NetworkFiles,
     auction_directory: Option<PathBuf>,
@@ -99,16 +99,29 @@ async fn add_auction(
 ) -> Result<(Disclosure, DisclosedTrade)> {
     let client =
         market.get_member_by_account(&trade.reference.client).context("the client is not a member")?;
-    let directory = match auction_directory {
-        Some(directory) => directory,
-        None => network.load_gateway_config(&client.id)?.data_directory.join(AUCTION_DIRECTORY),
+    let directories = match auction_directory {
+        Some(directory) => vec![directory],
+        None => {
+            let (layout, gateway) = (&network.layout, &network.get_member(&client.id)?.gateway);
+            let names = layout.list_processes(gateway);
+            ensure!(!names.is_empty(), "{} has no files of {gateway}", layout.get_directory().display());
+            names.iter().map(|name| layout.get_data_directory(name).join(AUCTION_DIRECTORY)).collect()
+        }
     };
     let deadline = Instant::now() + NOTICE_TIMEOUT;
     loop {
-        if let Some(disclosed) = find_auction(network, &directory, market, disclosure)? {
-            return Ok(disclosed);
+        let (mut errors, mut is_pending) = (Vec::new(), false);
+        for directory in &directories {
+            match find_auction(network, directory, market, disclosure) {
+                Ok(Some(disclosed)) => return Ok(disclosed),
+                Ok(None) => {
+                    is_pending = true;
+                    errors.push(format!("{} has no notice of this auction", directory.display()));
+                }
+                Err(error) => errors.push(format!("{error:#}")),
+            }
         }
-        ensure!(Instant::now() < deadline, "{} has no notice of this auction", directory.display());
+        ensure!(is_pending && Instant::now() < deadline, "{}", errors.join("; "));
         tokio::time::sleep(NOTICE_POLL_INTERVAL).await;
     }
 }

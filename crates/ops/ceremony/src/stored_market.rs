@@ -8,11 +8,12 @@ use vireo_market::Market;
 use vireo_market_sync::{UpdatesFile, read_market};
 use vireo_runtime::Role;
 
-/// Reads the market with every update that the directory, or a gateway or an issuer in it, has saved.
+/// Reads the market with every update that the directory, or a gateway's replica or an issuer in it, has saved.
 pub fn read_latest_market(layout: &Layout, endpoints: &Endpoints) -> Result<Market> {
-    let mut holders = endpoints.nodes.iter().filter(|node| matches!(node.role, Role::Gateway | Role::Issuer));
-    holders.try_fold(read_market(&layout.get_market_file())?, |market, node| {
-        UpdatesFile::in_directory(&layout.get_data_directory(&node.name)).update_market(market)
+    let holders = endpoints.nodes.iter().filter(|node| matches!(node.role, Role::Gateway | Role::Issuer));
+    let mut processes = holders.flat_map(|node| layout.list_processes(&node.name));
+    processes.try_fold(read_market(&layout.get_market_file())?, |market, name| {
+        UpdatesFile::in_directory(&layout.get_data_directory(&name)).update_market(market)
     })
 }
 
