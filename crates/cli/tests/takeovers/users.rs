@@ -398,3 +398,40 @@ fn refuse_a_revoked_token_after_a_takeover_and_a_restore() {
         std::process::Command::new("grep").args(["-rlF", admin.expose_text()]).arg(test.get_root()).output();
     assert_eq!(files.unwrap().stdout, b"");
 }
+
+#[test]
+fn disclose_quotes_without_the_first_replica() {
+    let test = start_network();
+    let gateway = Gateway { test: &test, name: CLIENT_GATEWAY };
+    gateway.wait_until_complete();
+    gateway.wipe_replica(0);
+    let active = gateway.wait_for_state(&[1, 2], ReplicaState::Active);
+    crate::submit_order(&gateway, active, "a", &["auto-dealer-1"]);
+    assert_eq!(crate::wait_for_outcome(&test, "a")["status"], "settled");
+
+    let output = test.run_vireo("trade disclose --order a --output trade.json");
+
+    assert!(output.contains("with 1 quotes"), "{output}");
+}
+
+#[test]
+fn mark_the_audit_log_once_after_the_restore_of_a_backup() {
+    let test = start_network();
+    let gateway = Gateway { test: &test, name: CLIENT_GATEWAY };
+    let [active, ..] = gateway.wait_until_complete();
+    let config_file = gateway.get_config_file(active);
+    test.run_vireo(&format!("backup create --config {} --output backup", config_file.display()));
+    // No copy at the settlement nodes shows this change.
+    test.run_vireo("order venues --set 0");
+    test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    test.delete_data(CLIENT_GATEWAY);
+
+    test.run_vireo(&format!("backup restore backup --config {}", config_file.display()));
+
+    for _ in 0..2 {
+        (0..3).for_each(|index| gateway.start_replica(index));
+        let page = gateway.read_api(gateway.wait_until_complete()[0], CLIENT, "GET /v1/audit-log", "");
+        assert_eq!(page.to_string().matches(r#""restore""#).count(), 1, "{page}");
+        test.network.kill_node(CLIENT_GATEWAY).unwrap();
+    }
+}

@@ -34,11 +34,15 @@ pub(crate) enum Section {
     /// See [`crate::wallet_snapshots`], also for the next. The chunks are put first.
     SnapshotChunks,
     Snapshots,
-    /// See [`crate::audit_log`], also for the next two.
+    /// See [`crate::audit_log`], also for the next four.
     AuditEntries,
     AuditCounts,
-    /// The index of the latest entry with each payment id.
+    /// The index of the latest entry that requests each payment's nullifier.
     AuditedPayments,
+    /// The nullifiers whose applied payment has other terms than that entry.
+    UnauditedPayments,
+    /// The time of each account's latest [`crate::api::AuditAction::Restore`].
+    AuditGapTimes,
 }
 
 /// The part of a [`History`] that a checkpoint holds.

@@ -272,7 +272,10 @@ pub(crate) fn recover_state(
             LogRecord::RunAdvanced(run) => context.run = run,
             LogRecord::User(record) => context.restore_user_record(record),
             LogRecord::HeaderHeld(header) => context.ledger.require_header(header),
-            LogRecord::Restored => orders.refuse_open_orders(),
+            LogRecord::Restored => {
+                orders.refuse_open_orders();
+                context.copies.users.is_backup_unmarked = true;
+            }
             LogRecord::ClaimsBacked(claims) => watcher.restore_backed_claims(claims),
             LogRecord::ControlsSet(key, controls) => context.accounts.restore_controls(key, controls),
             LogRecord::BatchStarted(number) => logged_batch_number = number,

@@ -91,7 +91,7 @@ pub enum AuditAction {
     DeleteUser {
         user_id: String,
     },
-    /// The disk had missed changes of the users. It lacks their entries, and has reverted what they did not allow.
+    /// Earlier entries may be missing, since the gateway has started on an older or empty disk.
     Restore,
 }
 

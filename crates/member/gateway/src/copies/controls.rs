@@ -38,7 +38,7 @@ pub(crate) struct ControlCopies {
     /// The settings whose latest change no quorum has, each with the number of that change, or 0 if it is from the log.
     pub(super) uncopied_settings: BTreeMap<(PublicKey, Setting), u64>,
     /// The local time of this process's latest change of each setting.
-    change_times_ms: BTreeMap<(PublicKey, Setting), u64>,
+    pub(super) change_times_ms: BTreeMap<(PublicKey, Setting), u64>,
 }
 
 /// Omits the end times, and then replaces the largest limits that do not fit by the kill switch, so that their loss fails closed.
@@ -78,13 +78,15 @@ impl Context {
     /// Returns the accounts whose controls a later disk has changed, and for each whether its kill switch has been on.
     pub fn copy_controls(&mut self) -> Vec<(AccountIndex, bool)> {
         let mut changed_accounts = Vec::new();
+        self.mark_restored_backup();
         if self.copies.is_restored() {
             let min_version = self.copies.controls.register.version + 1;
             for (_, version, copy) in
                 self.copies.client.take_fetched_values::<ControlsCopy>(..=CONTROLS_INDEX, min_version)
             {
-                self.mark_unordered_changes(copy.written_unix_ms);
                 self.adopt_users(&copy.users);
+                self.mark_unordered_changes(copy.written_unix_ms);
+                self.mark_older_disk();
                 changed_accounts = self.adopt_controls(version, copy);
             }
             self.finish_reading_users();

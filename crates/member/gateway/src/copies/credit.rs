@@ -84,6 +84,7 @@ impl Context {
             let min_version = self.copies.credit.register.version + 1;
             for (_, version, copy) in self.copies.client.take_fetched_values(CREDIT_INDEX.., min_version) {
                 self.adopt_credit(version, copy);
+                self.mark_older_disk();
             }
             let (is_copied, copies) =
                 (|| self.copies.client.is_copied(CREDIT_INDEX), &mut self.copies.credit);

@@ -7,6 +7,7 @@ mod credit;
 mod failures;
 mod filter;
 mod settings_register;
+mod unverified;
 mod users;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,7 +24,7 @@ use self::{
 pub(crate) use self::{
     failures::{EXCLUSIVE_DURATION_MS, FinalFailure},
     filter::find_filter_position,
-    users::UnverifiedChange,
+    unverified::SettingVersion,
 };
 use crate::{api::Setting, log::LogRecord};
 

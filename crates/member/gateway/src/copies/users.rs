@@ -5,33 +5,26 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::watch;
 
+use super::unverified::SettingVersions;
 use crate::{
     accounts::AccountIndex,
-    api::{Actor, AuditAction, OPERATOR_USER_ID, Scope, Scopes, Setting},
+    api::{AuditAction, Scope, Scopes},
     context::{Caller, Context},
     front_end::Directory,
     log::{LogRecord, UserRecord},
     users::{StoredUser, UserKey, UserTable, create_user_list, intersect_users},
 };
 
-/// A change of the controls that was authorized by this disk's users, before the copy was read.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct UnverifiedChange {
-    pub account: AccountIndex,
-    pub setting: Setting,
-    pub actor: Actor,
-    pub accepted_scopes: Scopes,
-    pub was_kill_switch_on: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct UserCopies {
     /// The users whose latest change no quorum has, each with the number of that change, or 0 if it is from the log.
     uncopied_users: BTreeMap<UserKey, u64>,
-    pub unverified_changes: BTreeSet<UnverifiedChange>,
+    pub(super) setting_versions: SettingVersions,
+    /// The log comes from a backup, and no audit log has been marked since.
+    pub is_backup_unmarked: bool,
     /// Gets each change of the users. `None` in a simulation.
     pub directory: Option<watch::Sender<Directory>>,
-    is_read: bool,
+    pub(super) is_read: bool,
 }
 
 impl UserCopies {
@@ -68,6 +61,7 @@ impl Context {
         records
             .map(|(user, key)| UserRecord::Set(key, user))
             .chain([self.copies.users.create_record()])
+            .chain(self.copies.users.setting_versions.list_records())
             .collect()
     }
 
@@ -77,7 +71,17 @@ impl Context {
             UserRecord::Uncopied(keys) => {
                 self.copies.users.uncopied_users = keys.into_iter().map(|key| (key, 0)).collect()
             }
-            UserRecord::Audited(account, entry) => self.history.insert_audit_entry(&account, &entry),
+            UserRecord::Audited(account, entry) => {
+                self.copies.users.is_backup_unmarked &= entry.action != AuditAction::Restore;
+                self.history.insert_audit_entry(&account, &entry);
+            }
+            UserRecord::PaymentAudited(nullifier, index) => {
+                self.history.insert_audited_payment(&nullifier, index)
+            }
+            UserRecord::Unverified(key, version) => {
+                self.copies.users.setting_versions.insert_version(key, *version)
+            }
+            UserRecord::Verified => self.copies.users.setting_versions = SettingVersions::default(),
         }
     }
 
@@ -99,7 +103,9 @@ impl Context {
     /// Follows the first read of the register, whether or not that has found a later copy.
     pub(super) fn finish_reading_users(&mut self) {
         if !std::mem::replace(&mut self.copies.users.is_read, true) {
-            self.copies.users.unverified_changes.clear();
+            if !std::mem::take(&mut self.copies.users.setting_versions).is_empty() {
+                self.log.append_change(LogRecord::User(UserRecord::Verified));
+            }
             self.publish_users();
         }
     }
@@ -125,7 +131,6 @@ impl Context {
             let actors = self.accounts.users.list_actors(account);
             actors.filter(|(_, scopes)| scopes.allows(Scope::Trade)).map(move |(actor, _)| (account, actor))
         }));
-        let mut changed_accounts = BTreeSet::new();
         for key in BTreeSet::from_iter(own_table.list_keys().chain(copy.list_keys())) {
             let [own, mut user] = [&*own_table, copy].map(|table| table.get_user(&key.0, &key.1));
             if self.copies.users.uncopied_users.contains_key(&key)
@@ -135,7 +140,6 @@ impl Context {
             }
             if user != own {
                 tracing::warn!(account = %key.0, "restored a change of a user that this disk lacked");
-                changed_accounts.extend(self.accounts.find_account(&key.0));
                 self.log.append_change(LogRecord::User(UserRecord::Set(key.clone(), user)));
                 self.apply_user(key, user);
             }
@@ -148,22 +152,5 @@ impl Context {
             }
         }
         self.revert_unauthorized_changes();
-        for account in changed_accounts {
-            self.append_audit_entry(account, OPERATOR_USER_ID.to_owned(), AuditAction::Restore);
-        }
-    }
-
-    /// Gives the number 0 to each change that the adopted users do not allow, so that the copy replaces it.
-    fn revert_unauthorized_changes(&mut self) {
-        for change in std::mem::take(&mut self.copies.users.unverified_changes) {
-            if !self.accounts.users.get_scopes(change.account, &change.actor).allows(change.accepted_scopes) {
-                let account = &mut self.accounts[change.account];
-                let key = account.keys.get_account();
-                tracing::warn!(account = %key, "reverting a change of the controls by a user that this disk had not revoked");
-                account.controls.is_kill_switch_on |= change.was_kill_switch_on;
-                self.log.append_change(LogRecord::ControlsSet(key, account.controls.clone()));
-                self.copies.controls.uncopied_settings.insert((key, change.setting), 0);
-            }
-        }
     }
 }

@@ -13,7 +13,6 @@ use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
     api::{Actor, ApiError, Arrival, AuditAction, Call, DatedCall, ErrorCode, Requirement, Scopes, UserCall},
     context::{CallResult, Caller},
-    copies::UnverifiedChange,
 };
 
 /// What an authorized call acts for.
@@ -124,6 +123,10 @@ impl GatewayCore {
         let is_provisional = !context.copies.is_restored() && !context.is_takeover;
         let authority =
             authority.map_err(|error| if is_provisional { create_unread_copies_error() } else { error })?;
+        // A venue list has no copy, so the change of a revoked user could not be reverted.
+        if matches!(call, Call::SetVenues { .. }) && !context.copies.is_restored() {
+            return Err(create_unread_copies_error());
+        }
         context.accounts.subscribe_idle_reader(&caller.key);
         let (account, accepted_scopes) = (authority.account, authority.accepted_scopes);
         let setting = call.get_setting().map(|(_, setting)| setting);
@@ -146,14 +149,15 @@ impl GatewayCore {
             return Err(create_superseded_error());
         }
         let (action, actor) = (describe_change(&call), authority.get_actor(&self.context.accounts, caller));
-        let was_kill_switch_on = self.context.accounts[account].controls.is_kill_switch_on;
+        if let Some(setting) = setting {
+            self.context.save_setting_version(account, setting, None);
+        }
         let reply = self.execute_call(caller, authority, arrival.time_us, call)?;
         self.control_order.record_change(account, write, arrival.time_us, now_us);
         let Some(action) = action else { return Ok(reply) };
         self.context.append_audit_entry(account, actor.user_id.clone(), action);
-        if let Some(setting) = setting.filter(|_| !self.context.copies.is_restored()) {
-            let change = UnverifiedChange { account, setting, actor, accepted_scopes, was_kill_switch_on };
-            self.context.copies.users.unverified_changes.insert(change);
+        if let Some(setting) = setting {
+            self.context.save_setting_version(account, setting, Some((actor, accepted_scopes)));
         }
         Ok(reply)
     }

@@ -226,6 +226,9 @@ impl GatewayCore {
                 if let Some(coupon) = update.as_ref().and_then(|update| update.coupon.as_ref()) {
                     context.accounts[account].entitlements.record_payment(&effects.sender, coupon);
                 }
+                if let Some(update) = update.as_ref().filter(|_| effects.sender == own_key) {
+                    context.check_audited_payment(account, update);
+                }
                 let event = EventKind::Payment { nullifier: effects.nullifier, kind: effects.kind, update };
                 context.emit_event(account, event, Some(receipt.clone()));
                 if effects.sender == own_key {

@@ -16,8 +16,8 @@ use vireo_wallet::{GroupId, Wallet};
 
 pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
-    api::{AuditEntry, Controls, CreditControls, Failure, NewOrder},
-    copies::{CopyProgress, FinalFailure},
+    api::{AuditEntry, Controls, CreditControls, Failure, NewOrder, Setting},
+    copies::{CopyProgress, FinalFailure, SettingVersion},
     distributions::Entitlements,
     failures::{FailureTags, TagAliases},
     finished::Finished,
@@ -145,6 +145,12 @@ pub(crate) enum UserRecord {
     Uncopied(Vec<UserKey>),
     /// An entry of the account's audit log.
     Audited(PublicKey, Box<AuditEntry>),
+    /// The index of the latest audit entry that requests the payment with this nullifier.
+    PaymentAudited(Nullifier, u64),
+    /// A value of an account's setting from before the copy of the users was read.
+    Unverified((PublicKey, Setting), Box<SettingVersion>),
+    /// That copy has been read, and the changes that it does not allow are reverted.
+    Verified,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -405,6 +405,75 @@ fn keep_a_kill_switch_that_a_revoked_user_has_turned_off_before_its_copy() {
 }
 
 #[test]
+fn keep_a_valid_users_controls_that_a_revoked_user_has_replaced_on_an_older_disk() {
+    let limits = DealerLimits { is_restricted_to_instruments: true, ..Default::default() };
+    let set_limits = |limits| Call::SetDealerLimits { member: parse_member(CLIENT), limits };
+    // After a restart, a change may precede the copy, so the copy's limits apply and trading stops.
+    for (is_kill_switch, restart_count, expected_limits, is_kill_switch_on) in [
+        (false, 0, &limits, false),
+        (false, 1, &DealerLimits::default(), true),
+        (true, 1, &DealerLimits::default(), true),
+        (true, 2, &DealerLimits::default(), true),
+    ] {
+        let (mut fixture, gateway) = (Fixture::new_funded(13), get_gateway(CLIENT));
+        fixture.call_as(OWNER_USER_ID, create_creation("revoked", &[Controls])).unwrap();
+        let old_disk = fixture.simulation.copy_disk(gateway);
+        fixture.call_as(OWNER_USER_ID, create_change("revoked", UserChange::Delete)).unwrap();
+        fixture.start_disconnected(old_disk);
+        let [valid_call, revoked_call] = match is_kill_switch {
+            true => [true, false].map(create_switch),
+            false => [limits.clone(), DealerLimits::default()].map(set_limits),
+        };
+
+        fixture.call_as(OWNER_USER_ID, valid_call).unwrap();
+        fixture.call_as("revoked", revoked_call).unwrap();
+        for _ in 0..restart_count {
+            fixture.simulation.restart_node(gateway);
+            fixture.run_for(100);
+        }
+        fixture.disconnect_gateway(false);
+
+        let expected = api::Controls { is_kill_switch_on, limits: expected_limits.clone() };
+        assert_eq!(fixture.read_controls(), expected, "restart_count is {restart_count}");
+    }
+}
+
+#[test]
+fn refuse_a_venue_list_until_the_users_are_verified() {
+    let mut fixture = Fixture::new_funded(14);
+    fixture.call_as(OWNER_USER_ID, create_creation("revoked", &[Controls])).unwrap();
+    let old_disk = fixture.simulation.copy_disk(get_gateway(CLIENT));
+    fixture.call_as(OWNER_USER_ID, create_change("revoked", UserChange::Delete)).unwrap();
+    fixture.start_disconnected(old_disk);
+
+    let result =
+        fixture.call_as("revoked", Call::SetVenues { member: parse_member(CLIENT), venues: vec![0] });
+
+    assert_eq!(result, Err(ErrorCode::Unavailable));
+}
+
+#[test]
+fn mark_lost_audit_entries_once_and_give_a_refused_payment_no_receipt() {
+    for lost_call in [create_transfer("a", 1), create_transfer("b", 1), create_switch(true)] {
+        let (mut fixture, gateway) = (Fixture::new_funded(15), get_gateway(CLIENT));
+        fixture.call_as(OWNER_USER_ID, create_transfer("a", 100 * MILLION)).unwrap_err();
+        let (mut expected, old_disk) = (fixture.read_audit_log(), fixture.simulation.copy_disk(gateway));
+        fixture.call_as(OWNER_USER_ID, lost_call).unwrap();
+
+        fixture.start_disconnected(old_disk);
+        fixture.disconnect_gateway(false);
+        fixture.get_balances(CLIENT);
+        fixture.call_as(OWNER_USER_ID, create_switch(false)).unwrap();
+        fixture.take_over(CLIENT);
+        fixture.get_balances(CLIENT);
+
+        expected.push((OPERATOR_USER_ID.to_owned(), AuditAction::Restore, None));
+        expected.push((OWNER_USER_ID.to_owned(), AuditAction::SetKillSwitch { is_on: false }, None));
+        assert_eq!(fixture.read_audit_log(), expected);
+    }
+}
+
+#[test]
 fn cancel_an_order_that_a_front_end_holds_on_a_disk_that_has_missed_a_revocation() {
     let (mut fixture, gateway) = (Fixture::new_funded(10), get_gateway(CLIENT));
     fixture.call_as(OWNER_USER_ID, create_creation("revoked", &[Trade])).unwrap();
