@@ -172,7 +172,7 @@ impl Orders {
             Waiver::sign(&context.accounts[self.orders[&nullifier].account].keys.signing_key, digest, dealers)
         };
         match action {
-            Action::Enqueue => self.admission.push_retry(nullifier),
+            Action::Enqueue => self.admission.push_retry(self.orders[&nullifier].account, nullifier),
             Action::Fail(failure) => self.fail_order(context, nullifier, failure),
             Action::Release { had_notes, had_credit } => {
                 let account = self.orders[&nullifier].account;

@@ -76,7 +76,7 @@ impl Orders {
         }
         let client = context.accounts[account].keys.get_account();
         let full_dealer = list_open_dealers(&context.configuration, &context.market, &client, order)
-            .find(|dealer| windows.is_full(dealer));
+            .find(|dealer| windows.is_full(dealer, account));
         match full_dealer.and_then(|dealer| context.market.get_member_by_account(&dealer)) {
             Some(dealer) => Err(ApiError::new(
                 ErrorCode::Overloaded,
@@ -109,7 +109,12 @@ impl Orders {
             .filter(|dealer| windows.is_limited(dealer, is_last_attempt)),
         );
         if let Some(dealer) = late_dealers.iter().filter(|dealer| Some(**dealer) > passed_dealer).min() {
-            return self.dealer_health.windows.push_order(dealer, nullifier, open.stored.attempt_count > 0);
+            return self.dealer_health.windows.push_order(
+                dealer,
+                open.account,
+                nullifier,
+                open.stored.attempt_count > 0,
+            );
         }
         self.admit_order(context, nullifier);
         if let Some(open) = self.orders.get_mut(&nullifier)

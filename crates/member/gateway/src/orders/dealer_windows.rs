@@ -13,6 +13,9 @@ use vireo_crypto::PublicKey;
 use vireo_market::timing::{RESTART_WAIT_MS, WAIVER_MARGIN_MS};
 use vireo_protocol::Nullifier;
 
+use super::member_queue::MemberQueue;
+use crate::accounts::AccountIndex;
+
 /// The smallest window. Each gateway also keeps this many auctions beyond the period, which makes their shares equal.
 const BASE_WINDOW: f64 = 64.0;
 /// A dealer that completes this many auctions in a period is making progress.
@@ -63,7 +66,7 @@ struct LateDealer {
     window: f64,
     /// Its least window from its next completion on, if it has stalled.
     return_window: Option<f64>,
-    queue: VecDeque<Nullifier>,
+    queue: MemberQueue,
     trend: Trend,
     /// The first advance with progress from this time on is a review.
     next_review_ms: u64,
@@ -161,7 +164,7 @@ impl DealerWindows {
         let late = self.late_dealers.entry(dealer).or_insert_with(|| LateDealer {
             window: BASE_WINDOW + auctions.completion_times_ms.len() as f64,
             return_window,
-            queue: VecDeque::new(),
+            queue: MemberQueue::default(),
             trend: Trend::Outage,
             next_review_ms: now_ms + period_ms,
             progress_ms: now_ms,
@@ -222,21 +225,28 @@ impl DealerWindows {
                 || matches!(self.late_dealers[dealer].trend, Trend::Saturated))
     }
 
-    /// Returns whether a new order that names `dealer` exceeds what the dealer completes.
-    pub fn is_full(&self, dealer: &PublicKey) -> bool {
+    /// Returns whether a new order of `account` that names `dealer` exceeds its share of what the dealer completes.
+    pub fn is_full(&self, dealer: &PublicKey, account: AccountIndex) -> bool {
         self.late_dealers.get(dealer).is_some_and(|late| {
-            matches!(late.trend, Trend::Saturated) && late.queue.len() >= late.window as usize / QUEUE_DIVISOR
+            matches!(late.trend, Trend::Saturated)
+                && !late.queue.has_capacity(account, late.window as usize / QUEUE_DIVISOR)
         })
     }
 
-    /// `dealer` must be late. An order that has had an attempt goes ahead of those that have not.
-    pub fn push_order(&mut self, dealer: &PublicKey, nullifier: Nullifier, is_repeat: bool) {
+    /// `dealer` must be late. An order that has had an attempt goes ahead of its member's others.
+    pub fn push_order(
+        &mut self,
+        dealer: &PublicKey,
+        account: AccountIndex,
+        nullifier: Nullifier,
+        is_repeat: bool,
+    ) {
         let queue = &mut self.late_dealers.get_mut(dealer).expect("the dealer is late").queue;
-        if is_repeat { queue.push_front(nullifier) } else { queue.push_back(nullifier) }
+        queue.push_order(account, nullifier, is_repeat);
     }
 
     pub fn pop_order(&mut self, dealer: &PublicKey) -> Option<Nullifier> {
-        self.late_dealers.get_mut(dealer)?.queue.pop_front()
+        self.late_dealers.get_mut(dealer)?.queue.pop_order()
     }
 
     /// Returns how many orders may leave the queue of the late `dealer`.
@@ -251,6 +261,20 @@ impl DealerWindows {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn accept_and_release_an_order_beside_another_members_backlog_at_a_saturated_dealer() {
+        let (mut windows, dealer) = (DealerWindows::default(), PublicKey([1; 32]));
+        let [other_order, own_order] = [1, 2].map(|byte| Nullifier([byte; 32]));
+        windows.record_overdue(0, dealer);
+        windows.late_dealers.get_mut(&dealer).unwrap().trend = Trend::Saturated;
+        (0..10_000).for_each(|_| windows.push_order(&dealer, 1, other_order, false));
+
+        assert_eq!([1, 2].map(|account| windows.is_full(&dealer, account)), [true, false]);
+        windows.push_order(&dealer, 2, own_order, false);
+
+        assert_eq!([(); 2].map(|()| windows.pop_order(&dealer)), [other_order, own_order].map(Some));
+    }
 
     #[test]
     fn restore_the_window_of_a_stalled_dealer_at_its_first_completion() {

@@ -19,6 +19,7 @@ mod funding;
 mod history;
 mod lifetime;
 mod limits;
+mod member_queue;
 mod notes;
 mod order_state;
 mod outcomes;

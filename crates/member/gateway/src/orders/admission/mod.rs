@@ -5,7 +5,6 @@
 
 mod backlog;
 mod base_latency;
-mod queue;
 #[cfg(test)]
 mod tests;
 
@@ -13,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use backlog::{AUCTION_SHARE, BASE_CREDITS, Backlog, Decay};
 use base_latency::BaseLatency;
-use queue::OrderQueue;
 use vireo_protocol::{Nullifier, VenueId};
 
+use super::member_queue::MemberQueue;
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode},
@@ -52,7 +51,7 @@ const CREDIT_POLL_INTERVAL_MS: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Admission {
-    queue: OrderQueue,
+    queue: MemberQueue,
     /// Whether [`Self::take_orders`] last left an order in `queue`.
     has_waiting_order: bool,
     backlogs: BTreeMap<VenueId, Backlog>,
@@ -116,12 +115,12 @@ impl Admission {
     }
 
     pub fn push_order(&mut self, account: AccountIndex, nullifier: Nullifier) {
-        self.queue.push_order(account, nullifier);
+        self.queue.push_order(account, nullifier, false);
     }
 
-    /// Queues an order that has already had an attempt, ahead of those that have not.
-    pub fn push_retry(&mut self, nullifier: Nullifier) {
-        self.queue.push_retry(nullifier);
+    /// Queues an order that has already had an attempt, ahead of its member's others.
+    pub fn push_retry(&mut self, account: AccountIndex, nullifier: Nullifier) {
+        self.queue.push_order(account, nullifier, true);
     }
 
     /// Removes the orders that may start at any of `venues`.

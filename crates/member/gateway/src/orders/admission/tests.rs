@@ -323,6 +323,7 @@ fn refuse_orders_with_a_retry_hint_at_the_bound_on_open_orders() {
 fn accept_and_start_an_order_beside_another_members_backlog_from_an_outage() {
     let (mut admission, own_order) = (Admission::default(), Nullifier([1; 32]));
     (0..100_000).for_each(|_| admission.push_order(1, NULLIFIER));
+    (0..1_000).for_each(|_| admission.push_retry(1, NULLIFIER));
     admission.advance(1_000, 1, 0);
     admission.count_outcome(1_000, 0);
     admission.require_credits(1_000);
