@@ -92,10 +92,17 @@ pub(super) async fn cancel_order(
 ) -> Result<Json<Order>> {
     let send_cancellation =
         async || Ok(caller.client.cancel_order(caller.get_member(), order_id.clone()).await?);
-    if parameters.wait_ms.is_none() && parameters.min_height.is_none() {
-        return report_order(&caller, parameters, send_cancellation()).await;
+    if caller.is_ready() {
+        let without_wait = OrderParameters { wait_ms: None, ..parameters };
+        return match report_order(&caller, parameters, send_cancellation()).await {
+            // The limit on waits must not refuse a cancellation.
+            Err(Error { code: ErrorCode::Overloaded, .. }) => {
+                report_order(&caller, without_wait, send_cancellation()).await
+            }
+            result => result,
+        };
     }
-    // Both parameters can wait or meet a limit, and the order must not trade meanwhile.
+    // Both parameters wait for the catch-up, after which a restored order resumes.
     parse_wait(parameters.wait_ms)?;
     if let Err(error @ Error { code: ErrorCode::Unavailable, .. }) = send_cancellation().await {
         return Err(error);
