@@ -110,3 +110,17 @@ fn split_date(id: &str) -> Option<(u8, String)> {
         && !word.contains(|character: char| character.is_ascii_digit());
     is_date.then_some((number.parse().ok()?, word.to_lowercase()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Any word after a day may be a month in some language, and a missed respelling would trade twice.
+    #[test]
+    #[should_panic(expected = "a word that is no month counts as one")]
+    fn tell_apart_two_ids_whose_words_are_no_months() {
+        let indexes = SuspectIds::new([(0, "1-GrowthPlus")]).list_respellings("1-Growth");
+
+        assert!(indexes.is_empty(), "a word that is no month counts as one");
+    }
+}

@@ -1,8 +1,13 @@
 //! A takeover continues on a complete log, so it applies none of the rules that guard against an older disk.
 
-use vireo_gateway::api::{Failure, OrderState};
+use vireo_gateway::api::{Failure, OrderState, QuoteState};
+use vireo_protocol::Side;
+use vireo_prover::testing::FX_ID;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    quotes::{REQUEST_ID, emit_request, emit_state},
+};
 
 #[test]
 fn accept_an_order_that_the_engine_resends_after_a_takeover() {
@@ -94,4 +99,24 @@ fn repeat_no_report_after_a_takeover_if_the_first_logon_of_the_session_was_lost(
     fixture.gateway.start_trade("A1", "99.5");
 
     fixture.expect_messages(&client, &["35=A|34=4", "150=F|34=5|97="]);
+}
+
+/// The core restores the quote, but the acceptor logs neither its request nor its QuoteID.
+#[test]
+#[should_panic(expected = "the quote has no QuoteResponse")]
+fn report_the_outcome_of_a_quote_from_before_a_takeover() {
+    let mut fixture = Fixture::new();
+    let mut dealer = fixture.start_session(DEALER);
+    emit_request(&mut fixture, &[(FX_ID, Side::Sell)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    fixture.send_message(&mut dealer, &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|132=1.25"));
+    fixture.expect_messages(&dealer, &[]);
+    assert_eq!(fixture.gateway.answers.len(), 1);
+    fixture.start_takeover(600);
+    fixture.log_on(&mut dealer, "");
+    fixture.expect_messages(&dealer, &["35=A"]);
+
+    emit_state(&mut fixture, QuoteState::Expired);
+
+    assert_eq!(fixture.take_messages(&dealer).len(), 1, "the quote has no QuoteResponse");
 }
