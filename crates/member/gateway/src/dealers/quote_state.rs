@@ -128,6 +128,7 @@ impl Stage {
         match self {
             Self::Shown | Self::Responding | Self::Superseded => None,
             Self::Matched | Self::MatchedWithoutRecord => Some(QuoteState::Matched),
+            Self::Lost => Some(QuoteState::Lost),
             Self::Expired => Some(QuoteState::Expired),
             _ => Some(first_state),
         }

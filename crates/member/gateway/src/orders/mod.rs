@@ -53,7 +53,7 @@ use vireo_protocol::{Header, Nullifier};
 
 use crate::{
     accounts::{AccountIndex, Holder},
-    api::{EventKind, Failure, NewOrder, OrderState, OrderStatus},
+    api::{EventKind, Failure, NewOrder, OrderPhase, OrderState, OrderStatus},
     closed_orders::compute_nullifier,
     context::Context,
     credit::CreditHolder,
@@ -84,6 +84,13 @@ impl OpenOrder {
             is_cancelling: self.progress.is_cancelling(),
             last_phase: (failure == Some(Failure::Expired)).then_some(self.progress.furthest_phase),
             ..OrderStatus::new(self.stored.order.order_id.clone(), nullifier, state)
+        }
+    }
+
+    /// An earlier process may have sent each attempt that it has logged.
+    fn restore_furthest_phase(&mut self) {
+        if matches!(self.progress.phase, Phase::Restored) && self.stored.attempt_count > 0 {
+            self.progress.furthest_phase = OrderPhase::Auctioning;
         }
     }
 
@@ -193,6 +200,7 @@ impl Orders {
         let nullifier = compute_nullifier(context, account, &stored.order.order_id);
         let failure = stored.failure;
         self.insert_order(account, nullifier, stored);
+        self.orders.entry(nullifier).and_modify(OpenOrder::restore_furthest_phase);
         self.confirm_order(&nullifier);
         if let Some(failure) = failure {
             self.record_failure(nullifier, failure);
@@ -200,9 +208,10 @@ impl Orders {
     }
 
     pub fn restore_attempt(&mut self, nullifier: &Nullifier, lease_end_ms: u64) {
-        if let Some(OpenOrder { stored, .. }) = self.orders.get_mut(nullifier) {
-            stored.attempt_count += 1;
-            stored.lifetime.lease_end_ms = stored.lifetime.lease_end_ms.max(lease_end_ms);
+        if let Some(order) = self.orders.get_mut(nullifier) {
+            order.stored.attempt_count += 1;
+            order.stored.lifetime.lease_end_ms = order.stored.lifetime.lease_end_ms.max(lease_end_ms);
+            order.restore_furthest_phase();
         }
     }
 

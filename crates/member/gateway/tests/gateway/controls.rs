@@ -169,6 +169,16 @@ fn refuse_a_repeated_quote_with_another_lifetime() {
 }
 
 #[test]
+fn answer_a_repeated_quote_with_its_reported_loss() {
+    let mut fixture = Fixture::new_funded(7);
+    let request_id = wait_for_request(&mut fixture, &create_order("a", MILLION, Mode::Proven));
+    send_quote(&mut fixture, request_id, &["100"], None).unwrap();
+    fixture.run_until(|fixture| fixture.list_quote_states(BEST_DEALER).contains(&QuoteState::Lost));
+
+    assert_eq!(send_quote(&mut fixture, request_id, &["100"], None), Ok(Reply::Quote(QuoteState::Lost)));
+}
+
+#[test]
 fn sign_and_report_the_shorter_expiry_of_a_quote() {
     let mut fixture = Fixture::new_funded(7);
     let lifetime_ms = fixture.network.market.quote_timeout_ms + MIN_QUOTE_MARGIN_MS;

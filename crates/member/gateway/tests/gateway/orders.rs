@@ -302,3 +302,26 @@ fn show_how_far_an_expired_order_has_come() {
         assert_eq!(fixture.list_order_statuses("a")[0].last_phase, Some(expected));
     }
 }
+
+#[test]
+fn show_that_an_expired_order_has_had_an_auction_before_a_restart() {
+    let mut fixture = Fixture::new_funded(13);
+    fixture.prices.clear();
+    let order = NewOrder { lifetime_ms: Some(4_000), ..create_order("a", MILLION, Mode::Proven) };
+    fixture.submit_order(&order).unwrap();
+    fixture
+        .run_until(|fixture| fixture.events.iter().any(|event| matches!(event.kind, EventKind::Request(_))));
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(5_000);
+
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let mut status = fixture.submit_order(&order).unwrap().status;
+    while status.state == OrderState::Open {
+        status = fixture.submit_order(&order).unwrap().status;
+    }
+    assert_eq!(
+        (status.state, status.last_phase),
+        (create_failure(Failure::Expired, false), Some(OrderPhase::Auctioning))
+    );
+}
