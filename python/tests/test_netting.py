@@ -238,7 +238,9 @@ def test_settle_a_short_sale_and_its_repurchase_for_the_cash_difference(
     file.write_text(receipt.model_dump_json())
     assert json.loads(sandbox.run_vireo(*arguments))["nullifier"] == orders[0].nullifier
     inclusion = ("A" if receipt.inclusion[0] != "A" else "B") + receipt.inclusion[1:]
-    file.write_text(receipt.model_copy(update={"inclusion": inclusion}).model_dump_json())
+    file.write_text(
+        receipt.model_copy(update={"inclusion": inclusion}).model_dump_json(exclude={"nullifier"})
+    )
     result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True)
     assert result.returncode == 1
     assert "does not hold the obligation" in result.stderr
