@@ -71,6 +71,24 @@ pub trait ExternalState: Debug + Send + Sync {
     fn merge_state(&self, state: &[u8]);
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reachability {
+    Reachable,
+    Unreachable,
+    /// Neither takes nor gives up a session.
+    Uncertain,
+}
+
+/// A replica's path to the nodes without which a session cannot work. A leader that has lost it passes the session to a
+/// peer that has it.
+pub trait Uplink: Debug + Send + Sync {
+    /// Returns whether this replica's session lacks those nodes. It runs on the storage thread.
+    fn is_lost(&self) -> bool;
+
+    /// Tries new connections to them. It may block for 2 s.
+    fn probe(&self) -> Reachability;
+}
+
 #[derive(Clone, Debug)]
 pub struct GroupConfig {
     pub replica_index: u8,
@@ -82,11 +100,12 @@ pub struct GroupConfig {
     pub network_id: NetworkId,
     pub start_mode: StartMode,
     pub external_state: Option<Arc<dyn ExternalState>>,
+    pub uplink: Option<Arc<dyn Uplink>>,
     /// A follower starts an election after 3.3 to 4 times this without a leader, or 2.1 times if the leader's connection has
     /// closed. It must be the same on all replicas, and
     /// above their round-trip time.
     pub election_timeout: Duration,
-    /// A peer that is silent this long loses its vote until it has caught up.
+    /// A peer that is silent this long loses its vote until it has caught up, and a leader whose disk has stalled its session.
     pub demotion_timeout: Duration,
     /// The logs are synced this often, which bounds what a start applies again.
     pub checkpoint_interval: Duration,
@@ -110,6 +129,7 @@ impl GroupConfig {
             network_id,
             start_mode: StartMode::WithPeers,
             external_state: None,
+            uplink: None,
             election_timeout: Duration::from_millis(150),
             demotion_timeout: Duration::from_secs(5),
             checkpoint_interval: Duration::from_secs(10),

@@ -23,7 +23,9 @@ mod streams;
 mod table;
 
 pub use cache::Cache;
-pub use config::{ExternalState, FileSpec, GroupConfig, LogSpec, Retention, StartMode, StorageConfig};
+pub use config::{
+    ExternalState, FileSpec, GroupConfig, LogSpec, Reachability, Retention, StartMode, StorageConfig, Uplink,
+};
 pub use error::StorageError;
 pub use group::{Obstacle, ReplicaMessage, apply_raft_log};
 pub use session::{Continuity, LogWriter, MAX_WRITE_BYTES, Session, StartKind};

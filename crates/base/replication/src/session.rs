@@ -71,6 +71,10 @@ pub(crate) trait Authority: Send + Sync {
     /// Returns whether no other replica can have a session now.
     fn is_exclusive(&self) -> bool;
     fn record_activation(&self);
+    /// See [`Session::replace_holder_id`].
+    fn replace_holder_id(&self) -> bool {
+        false
+    }
 }
 
 struct SharedState {
@@ -172,9 +176,17 @@ impl Session {
         &self.guard.0
     }
 
-    /// Returns a random id that the replicas share in memory. It changes only once all of them have restarted.
+    /// Returns a random id that the replicas share in memory. It changes once all of them have restarted.
     pub fn get_holder_id(&self) -> u64 {
         self.get_shared().authority.get_holder_id()
+    }
+
+    /// Ends the session, and makes the next one on any replica a [`StartKind::Restart`] under a new id. Returns whether
+    /// this one's id came from an earlier leader.
+    pub fn replace_holder_id(&self) -> bool {
+        let is_inherited = self.get_shared().authority.replace_holder_id();
+        self.get_shared().end_session();
+        is_inherited
     }
 
     pub fn get_oldest_release(&self) -> Release {

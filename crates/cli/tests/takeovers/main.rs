@@ -2,6 +2,7 @@
 
 mod fix_engine;
 mod gateway;
+mod handovers;
 #[path = "../http/mod.rs"]
 mod http;
 #[path = "../support/mod.rs"]

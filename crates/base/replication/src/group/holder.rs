@@ -28,6 +28,10 @@ struct Run {
 }
 
 impl Holder {
+    fn draw(origin: Vote) -> Self {
+        Self { origin, id: rand::random(), interruption_count: 0, active_run: None }
+    }
+
     pub fn has_active_run(&self) -> bool {
         self.active_run.is_some()
     }
@@ -51,8 +55,14 @@ impl SharedHolder {
     }
 
     pub fn get_or_draw_holder(&self, origin: Vote) -> Holder {
-        let draw_holder = || Holder { origin, id: rand::random(), interruption_count: 0, active_run: None };
-        *self.0.lock().get_or_insert_with(draw_holder)
+        *self.0.lock().get_or_insert_with(|| Holder::draw(origin))
+    }
+
+    /// Draws a holder that supersedes `refused` at every replica. Returns whether an earlier leader had drawn `refused`.
+    pub fn replace_holder(&self, refused: &Holder, origin: Vote) -> bool {
+        let mut candidates = std::iter::repeat_with(|| Holder::draw(origin.max(refused.origin)));
+        self.merge_holder(candidates.find(|candidate| candidate > refused));
+        refused.origin < origin
     }
 
     pub fn merge_holder(&self, other: Option<Holder>) {
@@ -79,6 +89,22 @@ impl SharedHolder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn supersede_a_refused_holder_with_one_that_has_no_run() {
+        let create_vote = |term| Vote { term, candidate_index: 0, is_committed: true };
+        for (term, is_inherited) in [(1, false), (2, true)].repeat(20) {
+            let shared = SharedHolder::default();
+            shared.record_activation(&shared.get_or_draw_holder(create_vote(1)), 700);
+            let refused = shared.get_holder().unwrap();
+
+            assert_eq!(shared.replace_holder(&refused, create_vote(term)), is_inherited);
+
+            shared.merge_holder(Some(refused));
+            let holder = shared.get_holder().unwrap();
+            assert!(holder.id != refused.id && !holder.has_active_run(), "{holder:?} follows {refused:?}");
+        }
+    }
 
     #[test]
     fn keep_the_continuity_only_of_a_session_that_is_active_after_an_interruption() {

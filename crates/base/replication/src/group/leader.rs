@@ -24,6 +24,7 @@ use super::{
     Raft,
     applier::Applier,
     cache_sender::send_chunks,
+    handover::{wait_for_connected_peer, wait_for_disk_stall},
     holder::{Holder, SharedHolder},
     link::Link,
     membership::manage_membership,
@@ -121,6 +122,10 @@ impl Authority for LeaderAuthority {
             self.shared_holder.record_activation(&self.holder, self.started_at.elapsed().as_millis() as u64);
         }
     }
+
+    fn replace_holder_id(&self) -> bool {
+        self.shared_holder.replace_holder(&self.holder, self.term.vote.into())
+    }
 }
 
 /// The content of one entry. Reads alone need no command.
@@ -211,7 +216,7 @@ impl Leader<'_> {
             () = stop_deadline => {}
         }
         self.raft.runtime_config().elect(false);
-        _ = timeout(STOP_TIMEOUT, self.transfer_leadership()).await;
+        _ = timeout(STOP_TIMEOUT, self.transfer_leadership(None)).await;
     }
 
     /// Waits until `is_expected` accepts the vote under which this replica leads, or `None` if it does not. It also
@@ -263,10 +268,19 @@ impl Leader<'_> {
         };
         let [first_sender, second_sender] =
             self.group.list_peers().map(|index| send_chunks(self.link, index));
+        // Each arm runs after the session has ended, which fences it before the successor starts.
         tokio::select! {
             biased;
             _ = self.wait_for_vote(|current_vote| current_vote != Some(vote)) => {}
             () = serve_sessions => {}
+            () = wait_for_disk_stall(self.raft, self.group) => {
+                self.transfer_leadership(None).await;
+                tracing::warn!("passed the session to another replica, since only this one's disk has stalled");
+            }
+            peer_index = wait_for_connected_peer(self.link, self.group, &self.context.status) => {
+                self.transfer_leadership(Some(peer_index)).await;
+                tracing::warn!(peer_index, "passed the session to a replica that reaches the settlement nodes");
+            }
             never = manage_voters => match never {},
             never = first_sender => match never {},
             never = second_sender => match never {},
@@ -287,7 +301,7 @@ impl Leader<'_> {
                     Ok(batch) => batch,
                     Err(TryRecvError::Disconnected) if proposals.is_empty() => {
                         if batcher.queue.has_resigned() {
-                            self.transfer_leadership().await;
+                            self.transfer_leadership(None).await;
                         }
                         return;
                     }
@@ -367,8 +381,9 @@ impl Leader<'_> {
         }
     }
 
-    /// If this replica leads, asks the most advanced voter to take over, and waits until another replica leads.
-    async fn transfer_leadership(&self) {
+    /// If this replica leads, asks `successor_index` or else the most advanced voter to take over, and waits until
+    /// another replica leads.
+    async fn transfer_leadership(&self, successor_index: Option<u8>) {
         let metrics = self.raft.metrics().borrow_watched().clone();
         let is_responding = |index: &u8| {
             let time = metrics.heartbeat.as_ref().and_then(|times| *times.get(index)?);
@@ -383,7 +398,7 @@ impl Leader<'_> {
                 metrics.heartbeat.as_ref().and_then(|times| Some((*times.get(index)?)?.into_inner())),
             )
         };
-        let Some(successor_index) = candidates.max_by_key(get_progress) else { return };
+        let Some(successor_index) = successor_index.or(candidates.max_by_key(get_progress)) else { return };
         if self.raft.trigger().transfer_leader(successor_index).await.is_ok() {
             let has_successor =
                 |latest: &RaftMetrics<Types>| latest.current_leader.is_some_and(|index| index != latest.id);

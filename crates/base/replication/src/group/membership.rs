@@ -4,7 +4,7 @@
 //! which lets a replica start with a marked voter as its only peer. The marker's removal is committed before any promotion,
 //! so a voter whose log has the marker in force holds every commit.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use openraft::{ChangeMembers, async_runtime::watch::WatchReceiver};
 use parking_lot::Mutex;
@@ -17,7 +17,13 @@ use super::{
 use crate::{GroupConfig, REPLICA_COUNT, Status};
 
 /// A peer is lost after this many consecutive silent checks. Unlike a duration, that excludes a pause of the leader itself.
-const CHECKS_PER_TIMEOUT: u32 = 10;
+pub const CHECKS_PER_TIMEOUT: u32 = 10;
+
+impl GroupConfig {
+    pub(super) fn get_check_interval(&self) -> Duration {
+        (self.demotion_timeout / CHECKS_PER_TIMEOUT).max(self.election_timeout)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Health {
@@ -57,10 +63,9 @@ pub async fn manage_membership(
     status: &Mutex<Status>,
 ) -> Infallible {
     let (metrics, mut silent_counts) = (raft.data_metrics(), [0; REPLICA_COUNT as usize]);
-    let check_interval = (group.demotion_timeout / CHECKS_PER_TIMEOUT).max(group.election_timeout);
     loop {
         let previous = metrics.borrow_watched().clone();
-        tokio::time::sleep(check_interval).await;
+        tokio::time::sleep(group.get_check_interval()).await;
         let latest = metrics.borrow_watched().clone();
         let mut health = [Health::Current; REPLICA_COUNT as usize];
         for peer_index in group.list_peers() {

@@ -81,6 +81,8 @@ pub enum Request {
         previous_id: ChunkId,
         chunks: Vec<Chunk>,
     },
+    /// See [`crate::Uplink`].
+    ProbeUplink,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -113,6 +115,7 @@ pub enum Response {
     Refused(Refusal),
     State(Vec<u8>),
     ChunksAppended { last_id: ChunkId },
+    Uplink { is_reachable: bool },
 }
 
 #[derive(Debug, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -8,6 +8,7 @@ mod cache_sender;
 mod client;
 mod directory;
 mod duplicates;
+mod handover;
 mod holder;
 mod leader;
 mod link;
@@ -129,6 +130,7 @@ impl Group {
                 disk.clone(),
                 has_unconverted_entries,
                 self.config.external_state.clone(),
+                self.config.uplink.clone(),
                 context.status.clone(),
             ));
             let replica = Replica {

@@ -7,13 +7,14 @@ use parking_lot::Mutex;
 
 use super::{
     Disk, Exit, Raft,
+    handover::probe_uplink,
     link::{Link, LinkEvent, LinkReceiver, REQUEST_TIMEOUT},
     messages::{Refusal, Request, Response},
     recovery::Position,
     snapshot::SnapshotReceiver,
     types::EntryId,
 };
-use crate::{ExternalState, Obstacle, ReplicaState, Status, StorageError};
+use crate::{ExternalState, Obstacle, Reachability, ReplicaState, Status, StorageError, Uplink};
 
 /// Which candidates this replica may vote for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +36,7 @@ pub struct Server {
     pub vote_gate: Mutex<VoteGate>,
     has_unconverted_entries: bool,
     external_state: Option<Arc<dyn ExternalState>>,
+    uplink: Option<Arc<dyn Uplink>>,
     status: Arc<Mutex<Status>>,
     snapshots: SnapshotReceiver,
 }
@@ -45,11 +47,22 @@ impl Server {
         disk: Option<Disk>,
         has_unconverted_entries: bool,
         external_state: Option<Arc<dyn ExternalState>>,
+        uplink: Option<Arc<dyn Uplink>>,
         status: Arc<Mutex<Status>>,
     ) -> Self {
         let (raft, vote_gate, snapshots) =
             (OnceLock::new(), VoteGate::Closed.into(), SnapshotReceiver::default());
-        Self { link, disk, raft, vote_gate, has_unconverted_entries, external_state, status, snapshots }
+        Self {
+            link,
+            disk,
+            raft,
+            vote_gate,
+            has_unconverted_entries,
+            external_state,
+            uplink,
+            status,
+            snapshots,
+        }
     }
 
     pub fn get_position(&self) -> Position {
@@ -142,6 +155,13 @@ impl Server {
         Ok(match request {
             Request::GetPosition => Response::Position(self.get_position()),
             Request::ExchangeState(state) => self.exchange_state(&state),
+            Request::ProbeUplink => {
+                let is_reachable = match self.uplink.clone().filter(|_| vote_gate == VoteGate::Open) {
+                    Some(uplink) => probe_uplink(uplink).await == Reachability::Reachable,
+                    None => false,
+                };
+                Response::Uplink { is_reachable }
+            }
             Request::AppendChunks { previous_id, chunks } => {
                 Response::ChunksAppended { last_id: self.link.cache.receive_chunks(previous_id, chunks) }
             }

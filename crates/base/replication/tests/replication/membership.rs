@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, time::Duration};
 
 use crate::{
     cluster::{ALL, Cluster, OBSERVATION_PERIOD, list_peers, read_files, read_log},
-    replica::MAIN_LOG,
+    replica::{Command, MAIN_LOG},
 };
 
 fn start_cluster() -> Cluster {
@@ -96,6 +96,24 @@ fn elect_a_leader_with_a_demoted_replica_after_the_loss_of_a_voter() {
         cluster.find_leader(&[demoted_index, voter], OBSERVATION_PERIOD).is_some(),
         "the two running replicas have elected no leader"
     );
+}
+
+#[test]
+fn pass_the_session_on_from_a_leader_whose_disk_has_stalled() {
+    let mut cluster = Cluster::start_with(|options| options.demotion_timeout = Duration::from_secs(5));
+    wait_for_voters(&cluster, &ALL);
+    let leader = cluster.wait_for_leader();
+
+    cluster.send_command(leader, &Command::SetDiskStalled(true));
+    cluster.set_load(true);
+
+    cluster.wait_for("a session of a peer", |view| {
+        list_peers(leader).into_iter().find_map(|index| view.reports[index].as_ref()?.session)
+    });
+    assert!(cluster.probe_replica(leader).is_fenced);
+    cluster.send_command(leader, &Command::SetDiskStalled(false));
+    cluster.wait_until_converged();
+    cluster.check_disks();
 }
 
 #[test]

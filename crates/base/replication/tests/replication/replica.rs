@@ -4,7 +4,8 @@ use std::{
     collections::BTreeSet,
     net::SocketAddr,
     path::{Path, PathBuf},
-    time::Duration,
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
 };
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use vireo_replication::{
     FileSpec, GroupConfig, LogSpec, LogWriter, ReplicaState, Retention, Session, StartKind, StartMode,
     Storage, StorageConfig, StorageError,
 };
-use vireo_runtime::{LogCommand, Rows};
+use vireo_runtime::{LogCommand, Rows, SyncThrottle, install_sync_throttle};
 
 pub const OPTIONS_VARIABLE: &str = "VIREO_TEST_REPLICA";
 pub const EVENT_PREFIX: &str = "event: ";
@@ -55,6 +56,8 @@ pub enum Command {
     },
     /// Whether to write continuously, in every session.
     SetLoad(bool),
+    /// Whether each sync of a log blocks.
+    SetDiskStalled(bool),
     Read {
         request_id: u64,
     },
@@ -151,6 +154,19 @@ pub fn create_rows(record: Record) -> Option<Rows> {
 
 fn send_event(event: &Event) {
     println!("\n{EVENT_PREFIX}{}", serde_json::to_string(event).unwrap());
+}
+
+static IS_DISK_STALLED: AtomicBool = AtomicBool::new(false);
+
+struct DiskStall;
+
+impl SyncThrottle for DiskStall {
+    fn reserve_sync(&self, _now: Instant) -> Option<Duration> {
+        while IS_DISK_STALLED.load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        None
+    }
 }
 
 struct Writer {
@@ -266,6 +282,7 @@ async fn serve_commands(storage: &Storage) -> Result<(), StorageError> {
                     }
                 }
                 Command::SetLoad(is_enabled) => has_load = is_enabled,
+                Command::SetDiskStalled(is_stalled) => IS_DISK_STALLED.store(is_stalled, Ordering::Relaxed),
                 Command::Read { request_id } => {
                     let records = read_records(writer.as_ref().map(|writer| writer.session.clone()));
                     tokio::spawn(async move { send_event(&Event::Records { request_id, records: records.await }) });
@@ -287,6 +304,7 @@ pub fn run_replica(options: &str) -> ! {
     }));
     let filter = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    install_sync_throttle(Box::new(DiskStall));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let result = Storage::start(create_config(&serde_json::from_str(options).unwrap()))
         .and_then(|storage| runtime.block_on(serve_commands(&storage)).and(storage.stop()));

@@ -1,6 +1,10 @@
 //! Acquires a node's lease on connections of its own, renews it, and withholds the node's signatures without it.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::ensure;
 use tokio::{
@@ -16,7 +20,10 @@ use vireo_protocol::{
 };
 use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 
-use super::{LEASE_DURATION, LeaseHolder, LeaseRequest, LeaseResponse, derive_token};
+use super::{
+    LEASE_DURATION, LeaseHolder, LeaseRequest, LeaseResponse, derive_token,
+    holder::{HAS_GRANTS, LeaseRefused},
+};
 use crate::{LeaseRequirement, Role};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -218,10 +225,9 @@ async fn hold_lease(
             let is_holder_alive = includes_correct_node(
                 |state| matches!(state, Some(NodeState::Refusing(first, latest)) if *latest - *first > LEASE_DURATION + RENEWAL_INTERVAL),
             );
-            ensure!(
-                !is_holder_alive,
-                "another process is running with this node's key, or has replaced this one; stop it first"
-            );
+            ensure!(!is_holder_alive, LeaseRefused);
+            let has_grants = find_expiry(node_states, SETTLEMENT_FAULT_BOUND + 1) > Some(Instant::now());
+            HAS_GRANTS.store(has_grants, Ordering::Relaxed);
             let is_refused = includes_correct_node(|state| matches!(state, Some(NodeState::Refusing(..))));
             let is_undecided = started_at.elapsed() < RENEWAL_INTERVAL
                 && includes_correct_node(|state| matches!(state, None | Some(NodeState::Refusing(..))));

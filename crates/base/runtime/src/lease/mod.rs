@@ -6,6 +6,7 @@
 
 mod client;
 mod holder;
+mod probe;
 mod standby;
 mod table;
 

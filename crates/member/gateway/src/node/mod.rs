@@ -7,6 +7,7 @@ mod held_header;
 mod members;
 mod session;
 mod storage;
+mod uplink;
 
 use std::{convert::Infallible, io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
@@ -19,10 +20,12 @@ use vireo_protocol::{Configuration, NetworkId};
 use vireo_replication::{
     GroupConfig, ReplicaState, StartKind, StartMode, Storage, StorageConfig, StorageError,
 };
-use vireo_runtime::{NodeConfig, NodeProcess, read_configuration, read_json, wait_for_termination};
+use vireo_runtime::{
+    LeaseHolder, NodeConfig, NodeProcess, read_configuration, read_json, wait_for_termination,
+};
 
-use self::members::MembersSource;
 pub use self::storage::create_storage_config;
+use self::{members::MembersSource, uplink::LedgerUplink};
 use crate::{front_end::FrontEnd, venue_lists::StandbyVenues};
 
 const STANDBY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -93,6 +96,18 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
                 std::thread::sleep(RESIGNATION_DELAY);
                 session.resign();
             }
+            // The peers may have replaced this id while a replica that still had it was cut off, and then forgotten that.
+            Err(error)
+                if LeaseHolder::is_refusal(&error)
+                    && storage.get_status().state == ReplicaState::Starting =>
+            {
+                if !session.replace_holder_id() || session.get_start_kind() == StartKind::Takeover {
+                    return Err(error);
+                }
+                tracing::warn!(
+                    "requesting the lease under a new id, since that of an earlier session is refused"
+                );
+            }
             result => result?,
         }
     }
@@ -153,8 +168,9 @@ impl<'a> Replica<'a> {
         let group =
             create_group_config(config, secret.clone(), *self.initial_configuration.get_network_id())?;
         let external_state = Some(Arc::new(StandbyVenues(self.venues_file.clone())) as _);
+        let uplink = Some(Arc::new(LedgerUplink { config: (*config).clone(), secret: secret.clone() }) as _);
         Ok(StorageConfig {
-            group: group.map(|group| GroupConfig { start_mode, external_state, ..group }),
+            group: group.map(|group| GroupConfig { start_mode, external_state, uplink, ..group }),
             ..create_storage_config(&config.data_directory, config.auction_byte_budget)
         })
     }

@@ -289,6 +289,44 @@ fn book_a_netted_order_in_the_attempt_of_the_previous_replica() {
     assert_eq!(count_requests(&fixture), 1);
 }
 
+/// Accepts a price of 60 s after a takeover at the gateway of `member`, while the dealer's program gives no other.
+fn is_price_traded_after_takeover(member: &'static str) -> bool {
+    let (mut fixture, order) = (Fixture::new_funded(1), create_order("a", MILLION, Mode::Proven));
+    fixture.quote_lifetimes_ms.insert("a", 60_000);
+    let reply = fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order });
+    let Ok(Reply::Prices(report)) = reply else { panic!("unexpected reply {reply:?}") };
+    let (dealer, PriceAnswer::Quoted { quote_id, .. }) = report.answers[1].clone() else {
+        panic!("{report:?} lacks a price")
+    };
+    fixture.prices.clear();
+
+    fixture.take_over(member);
+    fixture.resend_calls();
+    fixture.run_for(1_000);
+
+    let call = Call::AcceptPrice { member: parse_member(CLIENT), order_id: "a".to_owned(), dealer, quote_id };
+    let is_accepted = fixture.send_call(CLIENT, call).is_ok();
+    fixture.run_for(10_000);
+    is_accepted && fixture.count_trades() == 1
+}
+
+#[test]
+fn trade_a_price_after_a_takeover_at_a_rival() {
+    assert!(is_price_traded_after_takeover(DEALERS[0]));
+}
+
+#[test]
+#[should_panic(expected = "the takeover has discarded the price")]
+fn trade_a_price_after_a_takeover_at_its_dealer() {
+    assert!(is_price_traded_after_takeover(DEALERS[1]), "the takeover has discarded the price");
+}
+
+#[test]
+#[should_panic(expected = "the takeover has discarded the price")]
+fn trade_a_price_after_a_takeover_at_its_client() {
+    assert!(is_price_traded_after_takeover(CLIENT), "the takeover has discarded the price");
+}
+
 #[test]
 fn commit_once_a_second_while_idle() {
     let mut fixture = Fixture::new_funded(1);
