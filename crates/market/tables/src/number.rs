@@ -55,11 +55,15 @@ fn expand_exponent(text: &str) -> Option<Result<String, NumberError>> {
     let (whole, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
     let (digits, exponent) = ([whole, fraction].concat(), exponent.parse::<i8>().ok()?);
     (whole.len() == 1 && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(())?;
-    // Programs that omit the plus sign, such as Java's, write every digit. A spreadsheet rounds to its column's width.
-    let has_implied_digits = isize::from(exponent) > fraction.len() as isize;
-    if has_implied_digits
-        && (text.contains("E+") || (text.contains("e+") && digits.len() >= DEFAULT_PRECISION))
-    {
+    // A spreadsheet's general format and `%g` round to six digits or fewer, and its scientific format to three.
+    // Java writes every digit, with neither a plus sign nor a leading zero in the exponent.
+    let is_java_notation = !text.contains('+') && !text.contains("-0");
+    let is_rounded = match digits.len() {
+        DEFAULT_PRECISION => isize::from(exponent) > fraction.len() as isize || text.contains('E'),
+        digit_count if digit_count < DEFAULT_PRECISION => text.contains('E') && !is_java_notation,
+        _ => isize::from(exponent) > fraction.len() as isize && !is_java_notation,
+    };
+    if is_rounded {
         return Some(Err(NumberError::Rounded));
     }
     let zeros = "0".repeat(exponent.unsigned_abs().into());

@@ -49,11 +49,21 @@ fn read_an_exponent_unless_it_may_stand_for_dropped_digits() {
         ("1.000000E+06", 100_000_000),
         ("1.23456789e+06", 123_456_789),
         ("2.5e+06", 250_000_000),
-        ("5E-02", 5),
+        ("5.0E-2", 5),
     ] {
         assert_eq!(read_row(&format!("ORD-2,{cell}")).map(|(_, amount)| amount), Ok(expected), "{cell}");
     }
-    for cell in ["1.23457e+06", "1.234568e+07", "1.23457E+06", "1.23E+06", "1E+06"] {
+    for cell in [
+        "1.23457e+06",
+        "1.234568e+07",
+        "1.23457E+06",
+        "1.23E+06",
+        "1E+06",
+        "1.09E+00",
+        "1.23457E+05",
+        "1.23457E6",
+        "5E-02",
+    ] {
         assert!(read_row(&format!("ORD-2,{cell}")).expect_err(cell).message.contains("rounding"), "{cell}");
     }
 }
