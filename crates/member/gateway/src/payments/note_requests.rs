@@ -103,9 +103,10 @@ impl Payments {
             let amount = u128::from(amount);
             // The allocator refuses an amount above the total.
             if quoted_total == 0 || amount > total || quoted_total + sent_total + amount <= total {
-                sent_total += amount;
                 self.send_note_request(context, &nullifier);
             }
+            // A request that stays deferred is not compared with later quotes, so no later request may take its amount.
+            sent_total += if amount > total { 0 } else { amount };
         }
     }
 

@@ -81,6 +81,27 @@ fn apply_a_waiting_transfer_after_the_earlier_quotes_and_sign_no_later_one_again
 }
 
 #[test]
+fn keep_a_quote_fundable_that_was_sent_between_two_transfers() {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.prices.insert(DEALER, "100");
+    fixture.submit_order(&create_order("lost", 2 * MILLION, Mode::Proven)).unwrap();
+    fixture.wait_for_settlement("lost", DEALERS[0]);
+    start_bond_transfer(&mut fixture, DEALER, "first", HOLDING - MILLION);
+    fixture.run_for(100);
+    fixture.prices.insert(DEALER, "99");
+    fixture.prices.remove(DEALERS[0]);
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(200);
+
+    let call_id = start_bond_transfer(&mut fixture, DEALER, "second", MILLION);
+    fixture.run_for(500);
+
+    assert!(fixture.take_reply(call_id).is_none(), "the second transfer has taken the quoted amount");
+    answer_request(&mut fixture, "a", 0);
+    fixture.wait_for_settlement("a", DEALER);
+}
+
+#[test]
 fn fund_an_award_before_its_dealers_queued_orders() {
     for quantity in [HOLDING, HOLDING / 2] {
         let mut fixture = Fixture::new_funded(3);
