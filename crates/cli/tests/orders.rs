@@ -164,13 +164,15 @@ fn keep_final_answers_ids_cursors_and_venue_lists_on_an_old_or_empty_disk() {
 fn refuse_to_back_up_or_start_a_gateway_whose_log_lacks_its_first_segment() {
     let test = TestNetwork::start("1x1x1");
     test.runtime.block_on(fund_sandbox(&test.network)).unwrap();
-    for (node, log_path) in [(GATEWAY, "log"), ("settlement-0", "ledger/log")] {
+    for (node, log_path, cause) in
+        [(GATEWAY, "log", ": No such file"), ("settlement-0", "ledger/log", " is missing")]
+    {
         test.network.kill_node(node).unwrap();
         let directory = test.network.get_layout().get_data_directory(node).join(log_path);
         fs::rename(directory.join("0000000000.segment"), directory.join("0000000001.segment")).unwrap();
 
         let command = format!("backup create --config net/nodes/{node}/config.toml --output backup");
-        test.check_error(&command, 1, "log/0000000000.segment is missing");
+        test.check_error(&command, 1, &format!("log/0000000000.segment{cause}"));
 
         assert!(!test.get_path("backup").exists());
     }

@@ -149,6 +149,45 @@ fn keep_a_kill_switch_of_an_earlier_process_against_a_request_from_before_it() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the earlier limit is in force")]
+fn keep_a_limit_of_an_earlier_process_against_a_request_from_before_it() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.send_call(CLIENT, create_limits_call(1)).unwrap();
+    fixture.run_for(10_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.get_balances(CLIENT);
+    let now = read_arrival(&mut fixture);
+
+    _ = send_dated_call(
+        &mut fixture,
+        Arrival { time_us: now.time_us - 60_000_000, ..now },
+        create_limits_call(2),
+    );
+
+    assert!(
+        get_controls(&mut fixture).limits.max_client_unfilled_requests == 1,
+        "the earlier limit is in force"
+    );
+}
+
+/// Both were sent on one connection, which was closed before the first took effect.
+#[test]
+#[should_panic(expected = "the earlier limit is in force")]
+fn apply_the_second_of_two_limits_of_a_closed_connection() {
+    let mut fixture = Fixture::new_funded(1);
+    let arrival = Arrival { is_upper_bound: true, ..read_arrival(&mut fixture) };
+
+    [2, 1]
+        .into_iter()
+        .for_each(|count| _ = send_dated_call(&mut fixture, arrival, create_limits_call(count)));
+
+    assert!(
+        get_controls(&mut fixture).limits.max_client_unfilled_requests == 1,
+        "the earlier limit is in force"
+    );
+}
+
 fn stop_with_kill_switch(fixture: &mut Fixture, _: &NewOrder) {
     for is_on in [true, false] {
         fixture.send_call(CLIENT, create_switch_call(is_on)).unwrap();
