@@ -219,6 +219,24 @@ fn refuse_a_discarded_publication_after_a_second_appointment() {
     assert!(market.apply_publication(publication).is_none());
 }
 
+/// Without a ledger quorum, `publish-prices` passes its host's time as `now_unix_ms`.
+#[test]
+#[should_panic(expected = "an earlier publisher's clock has dated the publication")]
+fn date_a_publication_correctly_after_one_from_a_clock_that_was_a_year_ahead() {
+    const YEAR_MS: u64 = 365 * 86_400_000;
+    let key = SigningKey::from_secret(&derive_test_secret("publisher"));
+    let market = apply_change(&create_market(), MarketChange::SetPricePublisher(key.get_public_key()));
+    let publication = market.sign_publication(ReferenceData::default(), 1_000 + YEAR_MS, &key);
+    let market = market.apply_publication(Arc::new(publication)).unwrap();
+
+    let publication = market.sign_publication(ReferenceData::default(), 2_000, &key);
+
+    assert_eq!(
+        publication.published_unix_ms, 2_000,
+        "an earlier publisher's clock has dated the publication"
+    );
+}
+
 fn create_correction(market: &Market, edit_terms: impl FnOnce(&mut BondInstrument)) -> MarketChange {
     let previous = market.instruments[0].clone();
     let mut bond = previous.get_bond_terms().unwrap().clone();

@@ -67,3 +67,15 @@ fn read_an_exponent_unless_it_may_stand_for_dropped_digits() {
         assert!(read_row(&format!("ORD-2,{cell}")).expect_err(cell).message.contains("rounding"), "{cell}");
     }
 }
+
+#[test]
+#[should_panic(expected = "ids that look alike are distinct")]
+fn refuse_or_normalize_an_id_with_a_thin_space_or_a_no_break_hyphen() {
+    let variants = [("ORD 2", "ORD\u{2009}2"), ("ORD-2", "ORD\u{2011}2"), ("ORD 2", "ORD\u{2800}2")];
+
+    let distinct_ids = Vec::from_iter(variants.into_iter().filter_map(|(id, variant)| {
+        read_row(&format!("{variant},5")).ok().filter(|(parsed_id, _)| parsed_id != id)
+    }));
+
+    assert_eq!(distinct_ids, [], "ids that look alike are distinct");
+}

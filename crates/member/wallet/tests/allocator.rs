@@ -311,3 +311,19 @@ fn restore_only_free_notes_that_cover_the_needs() {
     assert_eq!(account.allocator.get_uncommitted_total(&ASSET), 25);
     assert_eq!(account.request_amount(3, 21), []);
 }
+
+#[test]
+#[should_panic(expected = "an award has a shortfall although the holding covers it")]
+fn refuse_no_award_for_later_proceeds_that_another_award_holds() {
+    let mut account = Account::new(&[100]);
+    account.request_amount(1, 100);
+    account.allocator.request_for_award(2, &[Need::new(ASSET, 80)]).unwrap();
+    account.replace_notes(ASSET, &[], &[90]);
+    account.allocator.request_for_award(3, &[Need::new(ASSET, 20)]).unwrap();
+    assert_eq!(account.advance(), [Granted(3, vec![1])]);
+
+    let outcomes = account.replace_notes(ASSET, &[0], &[]);
+
+    assert!(!outcomes.contains(&Insufficient(2)), "an award has a shortfall although the holding covers it");
+    assert_eq!(account.release_holder(3), [Granted(2, vec![1])]);
+}

@@ -192,3 +192,22 @@ fn list_each_trade_with_its_order_id_while_some_settlement_nodes_are_ahead() {
     }
     assert_eq!(fixture.count_trades(), 8);
 }
+
+/// Each variant must be either refused or the same id.
+#[test]
+#[should_panic(expected = "ids that look alike have traded twice")]
+fn trade_once_for_ids_that_differ_only_in_whitespace_or_unicode_normalization() {
+    let trade_counts =
+        [("J-1", "J-1 "), ("J 1", "J\u{a0}1"), ("J-\u{e9}", "J-e\u{301}")].map(|(id, variant)| {
+            let mut fixture = Fixture::new_funded(1);
+            let order = create_order(id, MILLION, Mode::Proven);
+            fixture.submit_order(&order).unwrap();
+            fixture.wait_for_settlement(id, DEALERS[1]);
+
+            _ = fixture.submit_order(&NewOrder { order_id: variant.to_owned(), ..order });
+            fixture.run_for(5_000);
+            fixture.count_trades()
+        });
+
+    assert_eq!(trade_counts, [1; 3], "ids that look alike have traded twice");
+}

@@ -746,3 +746,28 @@ fn give_the_best_quote_to_an_order_with_the_id_of_an_expiring_price() {
         fixture.wait_for_settlement("a", DEALERS[1]);
     }
 }
+
+#[test]
+#[should_panic(expected = "open price requests have counted as unfilled")]
+fn count_no_open_price_request_as_unfilled() {
+    let mut fixture = Fixture::new_funded(5);
+    let limits = DealerLimits { max_client_unfilled_requests: 2, ..DealerLimits::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+
+    let call_ids = ["a", "b", "c", "d"].map(|order_id| {
+        let order = create_order(order_id, MILLION, Mode::Proven);
+        fixture.start_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order })
+    });
+
+    let reports = call_ids.map(|call_id| match fixture.wait_for_reply(call_id) {
+        Ok(Reply::Prices(report)) => report,
+        reply => panic!("unexpected reply {reply:?}"),
+    });
+    let [unlimited_count, limited_count] =
+        [0, 1].map(|index| count_quotes(&reports.each_ref().map(|report| report.answers[index].1.clone())));
+    assert_eq!(unlimited_count, 4);
+    assert!(limited_count >= 2, "limited_count is {limited_count}");
+    assert_eq!(limited_count, 4, "open price requests have counted as unfilled");
+}

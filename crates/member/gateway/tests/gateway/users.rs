@@ -547,3 +547,24 @@ fn apply_no_payment_that_the_audit_log_lacks_after_a_crash_at_any_time() {
     assert!((1..30).contains(&audited_count));
     assert_eq!(count_payments(&fixture) - initial_count, audited_count);
 }
+
+#[test]
+#[should_panic(expected = "the audit log has lost an entry without a restore entry")]
+fn mark_the_audit_log_after_a_rollback_that_has_lost_only_a_refused_payment() {
+    let (mut fixture, gateway) = (Fixture::new_funded(15), get_gateway(CLIENT));
+    fixture.call_as(OWNER_USER_ID, create_transfer("a", 100 * MILLION)).unwrap_err();
+    let (old_entries, old_disk) = (fixture.read_audit_log(), fixture.simulation.copy_disk(gateway));
+    fixture.call_as(OWNER_USER_ID, create_transfer("b", 100 * MILLION)).unwrap_err();
+    assert_eq!(fixture.read_audit_log().len(), old_entries.len() + 1);
+
+    fixture.start_disconnected(old_disk);
+    fixture.disconnect_gateway(false);
+    fixture.get_balances(CLIENT);
+    fixture.run_for(5_000);
+
+    assert_ne!(
+        fixture.read_audit_log(),
+        old_entries,
+        "the audit log has lost an entry without a restore entry"
+    );
+}

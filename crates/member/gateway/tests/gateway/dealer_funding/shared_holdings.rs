@@ -175,3 +175,32 @@ fn cancel_no_first_auction_for_a_transfer() {
     assert_eq!(list_request_ids(&fixture, DEALERS[0], "a").len(), 1);
     assert!(matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_))));
 }
+
+#[test]
+#[should_panic(expected = "a later transfer has taken the funds of the order")]
+fn keep_the_funds_of_an_order_that_has_yielded_its_notes_to_a_small_transfer() {
+    for has_small_transfer in [false, true] {
+        let mut fixture = Fixture::new(7);
+        fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
+        fixture.deposit_notes(DEALERS[0], "USD", &[HOLDING]);
+        fixture.set_venues_paused(true);
+        start_sale(&mut fixture, CLIENT, "a", 6 * MILLION);
+        let call_id = start_bond_transfer(&mut fixture, CLIENT, "large", 8 * MILLION);
+        fixture.run_for(1_000);
+        if has_small_transfer {
+            start_bond_transfer(&mut fixture, CLIENT, "small", 1_000);
+        }
+        fixture.run_for(14_000);
+        fixture.set_venues_paused(false);
+
+        let state = fixture.wait_for_state("a", OrderStatus::is_final);
+
+        let is_unfunded = matches!(state, OrderState::Failed { failure: Failure::Unfunded, .. });
+        let is_transferred = matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_)));
+        assert!(
+            !(has_small_transfer && is_unfunded && is_transferred),
+            "a later transfer has taken the funds of the order"
+        );
+        fixture.wait_for_settlement("a", DEALERS[0]);
+    }
+}
