@@ -1,6 +1,6 @@
 //! What each scene does, and what must be true after it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use vireo_ceremony::LoadMarket;
@@ -24,6 +24,8 @@ use crate::{
     corrupt::{CORRUPT_MEMBER_INDEXES, Forger},
     network::{Network, NodeId},
 };
+
+const INSTRUCTION_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Attack {
@@ -212,7 +214,11 @@ impl<'a> Demo<'a> {
             Attack::FalseClaim => set_forging(network, forgers, false),
             Attack::None | Attack::DoubleSubmission => Ok(()),
         };
-        self.members.trade_order(order, scene.tenor, handle_first_status).await
+        let trading = self.members.trade_order(order, scene.tenor, handle_first_status);
+        if attack == Attack::DoubleSubmission {
+            return Ok(tokio::try_join!(biased; delay_instructions(network, forgers.len()), trading)?.1);
+        }
+        trading.await
     }
 
     /// Waits until the booked `trade` has settled, and appends the node's records of its sets to `receipts`.
@@ -439,4 +445,14 @@ fn set_forging(network: &Network, forgers: &[Forger], is_forging: bool) -> Resul
         }
     }
     Ok(())
+}
+
+/// Lets both venues decide before either instructs, since a dealer that has read an order's trade funds no other award of it.
+async fn delay_instructions(network: &Network, venue_count: usize) -> Result<()> {
+    let names = (0..venue_count).flat_map(|venue| {
+        (0..VENUE_COMMITTEE_SIZE).map(move |index| NodeId::Instruction(venue, index).to_string())
+    });
+    names.clone().try_for_each(|name| network.pause_node(&name))?;
+    tokio::time::sleep(INSTRUCTION_DELAY).await;
+    names.into_iter().try_for_each(|name| network.resume_node(&name))
 }
