@@ -200,6 +200,7 @@ fn decline_a_client_past_its_limit_of_unfilled_requests() {
             if index % 3 == 2 { ("99.5", DEALERS[1]) } else { ("100", DEALERS[0]) };
         fixture.prices.insert(DEALERS[1], price);
         check_winner(&mut fixture, &format!("order-{index}"), MILLION / 10, expected_dealer);
+        fixture.run_for(fixture.network.market.quote_timeout_ms + 4_500);
     }
 }
 

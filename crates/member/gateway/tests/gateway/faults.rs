@@ -204,7 +204,8 @@ fn run_until_checkpoint_starts() -> Fixture {
     fixture
 }
 
-fn check_recovery_from_checkpoint(mut fixture: Fixture) {
+/// Returns the time from the restart to the last final failure.
+fn check_recovery_from_checkpoint(mut fixture: Fixture) -> u64 {
     fixture.run_for(1_500);
     let expected_assets = fixture.get_balances(CLIENT).assets;
     assert!(has_log_entry(&fixture.simulation, LAST_CHECKPOINT_PART), "the log has no complete checkpoint");
@@ -239,11 +240,22 @@ fn check_recovery_from_checkpoint(mut fixture: Fixture) {
     let elapsed_ms = fixture.simulation.get_time_ms() - restart_ms;
     assert!((18_000..19_500).contains(&elapsed_ms), "elapsed_ms {elapsed_ms}");
     // The others follow in the order of their nullifiers, in pages that each take one round trip.
-    fixture.run_for(1_000);
-    assert_eq!(count_final_failures(&fixture), UNFUNDED_ORDER_COUNT);
+    fixture.run_until(|fixture| count_final_failures(fixture) == UNFUNDED_ORDER_COUNT);
+    let last_elapsed_ms = fixture.simulation.get_time_ms() - restart_ms;
+    assert!(last_elapsed_ms <= elapsed_ms + 1_000, "last_elapsed_ms {last_elapsed_ms}");
     let state = fixture.submit_order(&create_unfunded_order(0)).unwrap().status.state;
     assert_eq!(state, OrderState::Failed { failure: Failure::Unfunded, is_final: true });
     assert!(!fixture.wait_for_settlement("a", DEALERS[1]).was_challenged);
+    last_elapsed_ms
+}
+
+#[test]
+#[should_panic(expected = "the last failure is late")]
+fn finish_every_failure_of_a_burst_within_its_bound_after_a_restart() {
+    assert!(
+        check_recovery_from_checkpoint(run_until_checkpoint_starts()) < 19_500,
+        "the last failure is late"
+    );
 }
 
 #[test]

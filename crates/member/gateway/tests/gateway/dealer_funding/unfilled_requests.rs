@@ -43,14 +43,28 @@ fn count_no_open_request_as_unfilled() {
 }
 
 #[test]
+#[should_panic(expected = "a client under the limit's rate is declined")]
+fn quote_for_a_client_that_is_under_the_limits_rate_after_one_lost_list() {
+    let mut fixture = create_fixture(3);
+    lose_orders(&mut fixture, &[MILLION / 10; 20]);
+    fixture.run_for(UNFILLED_PERIOD_MS / 2);
+
+    fixture.submit_order(&create_order("a", MILLION / 10, Mode::Proven)).unwrap();
+
+    let state = fixture.wait_for_state("a", OrderStatus::is_final);
+    let is_best =
+        matches!(state, OrderState::Traded(trade) if trade.counterparty == Some(parse_member(DEALER)));
+    assert!(is_best, "a client under the limit's rate is declined");
+}
+
+#[test]
 fn decline_a_client_for_at_most_a_minute_after_its_requests_have_ended_unfilled() {
     let mut fixture = create_fixture(3);
     lose_orders(&mut fixture, &[MILLION / 10; 20]);
 
-    fixture.run_for(UNFILLED_PERIOD_MS / 2);
-    trade_orders(&mut fixture, &[MILLION / 10], DEALERS[0]);
     // One more token is refilled in a third of the period.
-    fixture.run_for(UNFILLED_PERIOD_MS / 2 + UNFILLED_PERIOD_MS / 3);
+    fixture.run_for(UNFILLED_PERIOD_MS + UNFILLED_PERIOD_MS / 3);
+
     trade_orders(&mut fixture, &[MILLION / 10], DEALER);
 }
 

@@ -231,10 +231,12 @@ fn trade_on_two_paths_although_a_dealer_does_not_admit_the_client() {
         .unwrap();
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
     check_best_dealer_wins(&mut fixture, "a");
+    fixture.run_for(fixture.network.market.quote_timeout_ms + 4_500);
 
     fixture.start_order(&NewOrder { path_count: 2, ..create_order("b", MILLION, Mode::Proven) });
 
     check_best_dealer_wins(&mut fixture, "b");
+    assert_eq!(count_requests(&fixture, DEALERS[0]), 1, "the dealer has admitted the second order");
     assert_eq!(fixture.auctions.last().unwrap().1.order.get_authorization().venues.len(), 2);
 }
 
