@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use vireo_crypto::{Digest, ProofScheme};
 use vireo_ledger_rules::{BlockInput, verify_submissions};
 use vireo_protocol::{
-    GENESIS_VERSION, GenesisSpec, Operators,
+    GENESIS_VERSION, GenesisSpec, HistoryId, Lineage, Operators,
     rpc::{InvalidReason, SubmitStatus},
 };
 use vireo_runtime::{CHANGES_FILE, NodeConfig, Role, write_changes, write_json, write_key_file};
@@ -295,6 +295,29 @@ fn refuse_a_recovery_of_a_quorum_of_intact_nodes() {
     committee.propose_recovery(0..10, false).unwrap();
     Marker::for_lost_votes(&committee.create_config(10).data_directory).create().unwrap();
     committee.propose_recovery(0..11, true).unwrap();
+}
+
+/// Recovers 16 restored nodes, whose ledgers are equal in every call. Returns their last header and the new history's id.
+fn recover_from_backups() -> (Header, HistoryId) {
+    let committee = Committee::new(0..SETTLEMENT_NODE_COUNT);
+    for index in 0..SETTLEMENT_NODE_COUNT {
+        Marker::for_lost_votes(&committee.create_config(index).data_directory).create().unwrap();
+    }
+    let mut recovery = committee.propose_recovery(0..SETTLEMENT_NODE_COUNT, true).unwrap();
+    recovery.approve(&committee.genesis, &create_node_key(OPERATOR_INDEX)).unwrap();
+    committee.sign_as_survivors(&mut recovery, 0..SETTLEMENT_NODE_COUNT).unwrap();
+    let configuration = committee.open_node(0).finish_recovery(&recovery).unwrap();
+    (recovery.parent, Lineage::new(&configuration).current)
+}
+
+#[test]
+#[should_panic(expected = "both recoveries have the same history id")]
+fn start_another_history_in_a_second_recovery_from_the_same_backups() {
+    let ((first_parent, first_id), (second_parent, second_id)) =
+        (recover_from_backups(), recover_from_backups());
+    assert_eq!(first_parent, second_parent);
+    assert_ne!(first_id, Lineage::new(&create_genesis()).current);
+    assert_ne!(first_id, second_id, "both recoveries have the same history id");
 }
 
 /// Returns six survivors and a recovery that two of three operators have approved. The first survivor has signed it.
