@@ -106,6 +106,16 @@ fn stop_at_a_recovery_exactly_if_the_held_header_is_above_its_parent() {
     }
 }
 
+/// The gateway's file of an earlier release has no `change_count`, which then reads as the maximum.
+#[test]
+#[should_panic(expected = "the client runs on")]
+fn stop_at_a_recovery_below_a_header_that_an_earlier_release_has_saved() {
+    let held = create_held_header(PARENT_HEIGHT + 1_000, u32::MAX);
+    let mut client = create_client(&create_network(&[5]).configuration, Some(held));
+
+    assert!(run_client(&mut client, &create_recovered_history(&[])).is_some(), "the client runs on");
+}
+
 #[test]
 fn stop_at_a_recovery_that_has_the_number_of_a_known_change() {
     for old_heights in [&[5, 20][..], &[5, 20, 21, 22]] {

@@ -171,6 +171,26 @@ fn keep_a_limit_of_an_earlier_process_against_a_request_from_before_it() {
     );
 }
 
+#[test]
+#[should_panic(expected = "the earlier request has turned the switch off")]
+fn keep_a_kill_switch_of_an_earlier_process_on_a_host_whose_clock_is_ahead() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.send_call(CLIENT, create_switch_call(true)).unwrap();
+    fixture.run_for(10_000);
+    fixture.host_clock.set(|uptime_ms| 600_000 + uptime_ms);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.get_balances(CLIENT);
+    let now = read_arrival(&mut fixture);
+
+    _ = send_dated_call(
+        &mut fixture,
+        Arrival { time_us: now.time_us - 60_000_000, ..now },
+        create_switch_call(false),
+    );
+
+    assert!(get_controls(&mut fixture).is_kill_switch_on, "the earlier request has turned the switch off");
+}
+
 /// Both were sent on one connection, which was closed before the first took effect.
 #[test]
 #[should_panic(expected = "the earlier limit is in force")]
@@ -261,6 +281,24 @@ fn trade_no_repeated_order_that_was_stopped_during_the_catch_up() {
 
         check_failure(&mut fixture, &order, failure);
     }
+}
+
+#[test]
+#[should_panic(expected = "the stopped order has traded")]
+fn trade_no_waiting_order_that_was_stopped_before_a_second_restart() {
+    let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+    set_settlement_nodes_stopped(&mut fixture, true);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.start_order(&order);
+    fixture.run_for(200);
+    stop_with_kill_switch(&mut fixture, &order);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    set_settlement_nodes_stopped(&mut fixture, false);
+
+    fixture.submit_order(&order).unwrap();
+
+    fixture.wait_for_state("A1", OrderStatus::is_final);
+    assert!(fixture.count_trades() == 0, "the stopped order has traded");
 }
 
 #[test]
