@@ -177,11 +177,11 @@ fn keep_the_best_dealer_whose_second_failed_match_follows_from_a_long_halt() {
     [900_529, 900_554, 901_789].into_iter().for_each(|seed| check_report(&run_seed(seed)));
 }
 
-/// The client assumes an overload after the halt, and so keeps the dealer until its rivals' quotes have ended.
+/// Three gateways lose disks while two members of each venue committee lie. The cause is not traced.
 #[test]
-#[should_panic(expected = "order-1-1 failed as Expired")]
-fn trade_beside_a_dealer_that_misfunds_each_award_after_a_long_halt() {
-    check_report(&run_seed(902_230));
+#[should_panic(expected = "order-2-5 failed as QuoteTimeout")]
+fn trade_every_tradable_order_beside_lost_gateway_disks_and_lying_venue_members() {
+    check_report(&run_seed(9_300_941));
 }
 
 #[test]

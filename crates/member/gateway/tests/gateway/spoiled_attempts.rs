@@ -43,6 +43,29 @@ fn spoil_quotes(fixture: &mut Fixture, invalid_quote_count: usize) {
     });
 }
 
+/// The client assumes an overload after the halt, and so keeps the dealer until the order's time has run out. A minute
+/// later, the same order trades.
+#[test]
+#[should_panic(expected = "order a ended as Failed { failure: Expired")]
+fn trade_beside_a_dealer_that_misfunds_each_award_after_a_long_halt() {
+    let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 16]);
+    fixture.deposit_notes(DEALERS[0], vireo_prover::testing::BOND_ID, &[MILLION; 16]);
+    fixture.committee.set_halted(true);
+    for index in 0..12 {
+        let order = create_order(&format!("pending-{index}"), MILLION / 100, Mode::Proven);
+        fixture.start_order(&NewOrder { dealers: vec![parse_member(DEALERS[0])], ..order });
+    }
+    fixture.run_for(12_000);
+    fixture.committee.set_halted(false);
+    fixture.run_for(1_000);
+    spoil_quotes(&mut fixture, usize::MAX);
+
+    fixture.start_order(&NewOrder { lifetime_ms: Some(3_000), ..create_order("a", MILLION, Mode::Proven) });
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
 #[test]
 fn ask_a_left_out_dealer_once_more_if_no_other_dealer_fills_the_order() {
     for (dealers, invalid_quote_count) in
