@@ -197,7 +197,7 @@ struct Replica<'a> {
     config: &'a GroupConfig,
     server: &'a Server,
     started_at: Instant,
-    /// Whether both peers have answered, and had recovered.
+    /// Whether both peers had recovered when they first answered.
     has_running_peers: Cell<bool>,
 }
 
@@ -277,7 +277,10 @@ impl Replica<'_> {
                         let is_running = |(_, answer): &(_, Option<Position>)| {
                             answer.as_ref().is_some_and(|peer| peer.is_recovered)
                         };
-                        self.has_running_peers.set(answers.iter().all(is_running));
+                        // Peers that recover while this replica catches up have no older cache than its own.
+                        if self.server.raft.get().is_none() {
+                            self.has_running_peers.set(answers.iter().all(is_running));
+                        }
                         if answers.iter().flat_map(|(_, answer)| answer).any(|peer| !peer.is_recovered) {
                             self.server.link.holder.record_interruption();
                         }

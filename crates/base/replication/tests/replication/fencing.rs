@@ -131,6 +131,20 @@ fn replace_a_killed_leader_before_the_election_timeout() {
 }
 
 #[test]
+fn replace_a_killed_leader_before_the_election_timeout_if_one_follower_has_the_last_entry() {
+    const ELECTION_TIMEOUT: Duration = Duration::from_secs(4);
+    let mut cluster = Cluster::start_with(|options| options.election_timeout = ELECTION_TIMEOUT);
+    let leader = cluster.wait_for_leader();
+    let [lagging_index, current_index] = list_peers(leader);
+    cluster.set_connected(leader, lagging_index, false);
+    cluster.write_records(1, 0);
+
+    cluster.kill_replicas(&[leader]);
+
+    assert!(cluster.find_leader(&[current_index], ELECTION_TIMEOUT * 13 / 4).is_some());
+}
+
+#[test]
 fn transfer_the_leadership_at_a_clean_stop() {
     let mut cluster = Cluster::start_with(|options| options.election_timeout = Duration::from_secs(1));
     let record_count = cluster.check_records().len();
