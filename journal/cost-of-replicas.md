@@ -76,3 +76,17 @@ does not delay heartbeats either, since openraft answers them without waiting fo
 - **Checkpoints without the open quotes,** which the log already holds. It would save about a tenth of the bytes, by estimate.
 - **More frequent checkpoints,** for a shorter catch-up after a takeover between sites. They are already a third or more of the logged bytes. A standby that follows the ledger
   would remove the catch-up, at the price of verifying each receipt three times.
+
+## The fixes that followed
+
+`312cf5e5` against `e853a41e`, on `full` at 2,500 orders/s with default settings, on one machine that ran nothing else. Three alternating runs each. A `*` marks over 3% of
+stolen CPU, which is no timing result. Neither run is long enough to show a rate.
+
+| Workload | Figure | Before | After |
+| --- | --- | --- | --- |
+| Sample, 30 s | On time, % | 99.999, 100, 0.3* | 99.999, 99.999, 99.97* |
+| | CPU per trade, ms | 8.2, 8.5, 14.6* | 8.0, 8.3, 8.6* |
+| `sellout`, 15 s | On time, % | 98.4, 98.3, 98.3 | 98.3, 0.03*, 98.3 |
+| | CPU per trade, ms | 8.2, 8.4, 7.6 | 8.4, 72*, 8.4 |
+
+Both checkers passed all six runs of the sample, and the reference checker those of `sellout`. **With 26 to 49% stolen, both builds collapse:** p50 was 10 s and 115 s, and the CPU per trade grew.

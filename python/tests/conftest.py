@@ -1,4 +1,4 @@
-"""One sandbox of real processes, which every test shares."""
+"""A new sandbox of real processes for each test file, so that no result depends on the sequence of the files."""
 
 import re
 import shutil
@@ -28,7 +28,7 @@ def pytest_runtest_makereport(item):
     return report
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def sandbox(tmp_path_factory):
     sandbox = Sandbox(tmp_path_factory.mktemp("sandbox"))
     try:

@@ -9,7 +9,7 @@ import httpx
 import pytest
 from support import settle_order
 
-from vireo import Limits, models
+from vireo import models
 
 CHECKS = "not_a_server_error,status_code_conformance,content_type_conformance,response_schema_conformance"
 MODELS = [
@@ -78,14 +78,14 @@ def test_find_no_server_error(sandbox, connect, tmp_path):
         *("run", f"{gateway['rest_url']}/openapi.json", "--checks", CHECKS),
         *("--header", f"Authorization: Bearer {gateway['token']}"),
     ]
-    try:
-        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-    finally:
-        member.set_kill_switch(is_on=False)
-        member.set_limits(Limits())
+
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
 
     assert result.returncode == 0, result.stdout + result.stderr
     assert "Tested: 46" in result.stdout
+    # A request that had restricted the run's own token would have left the later ones untested.
+    (owner,) = (user for user in member.list_users() if user.user_id == "owner")
+    assert set(owner.scopes) == set(get_args(models.Scope))
 
 
 @pytest.mark.parametrize(
