@@ -1,4 +1,4 @@
-"""A new sandbox of real processes for each test file, so that no result depends on the sequence of the files."""
+"""A new sandbox of real processes for each test file, so that the sequence of the files affects no result."""
 
 import re
 import shutil
