@@ -15,8 +15,8 @@ a delivery would give the buyer another, and reports `coupon_changed`. This is a
 | Pass the coupon on | It needs a new payment that the ledger does not enforce, and that a lost disk must not repeat. |
 | Refuse whenever the accrued interest differs | A corrected rate would stop trades whose coupon still goes to the right party. |
 
-None of these was built. A trade that merely fails across a record time still settles, since a refusal would let either party leave a trade by delaying it. That is a known issue.
+None of these was built at first. The seller's gateway now [passes the coupon on](bug-netted-coupon-kept-by-seller.md), and only a trade that was priced without it still waits.
 
-**Cost.** A cancellation needs both parties, so either can leave such a trade.
+**Cost.** A cancellation needs both parties, so either could leave such a trade.
 
-**Test.** `settle_no_trade_whose_coupon_a_market_change_has_moved_to_the_seller`, `settle_a_trade_without_its_coupon_only_once_a_postponed_record_time_has_passed`.
+**Test.** `settle_a_trade_whose_coupon_a_market_change_has_moved_to_the_seller`, `settle_a_trade_without_its_coupon_only_once_a_postponed_record_time_has_passed`.

@@ -36,6 +36,30 @@ pub struct CouponVersions<'a> {
     pub names: BTreeSet<Distribution>,
 }
 
+/// The coupons that the buyer of one trade has paid for, whatever a later holiday or correction has made of them.
+pub struct PricedCoupons<'a> {
+    pub id: &'a InstrumentId,
+    current_terms: &'a BondInstrument,
+    /// Under the terms that gave the trade's cash. `None` if the last coupon was detached.
+    first_coupon: Option<Coupon<'a>>,
+    maturity_date: Date,
+}
+
+impl PricedCoupons<'_> {
+    /// Returns whether `coupon`, of any version of the terms, belongs to the buyer.
+    pub fn includes_coupon(&self, coupon: &Coupon) -> bool {
+        self.first_coupon.map_or(coupon.get_midpoint() >= self.maturity_date, |first| {
+            coupon.get_midpoint() >= first.start_date || coupon.date > first.get_midpoint()
+        })
+    }
+
+    /// Returns whether a delivery on `delivery_date` would give the buyer a coupon that belongs to the seller.
+    pub fn excludes_attached_coupon(&self, delivery_date: Date) -> bool {
+        (self.current_terms.find_first_attached_coupon(delivery_date))
+            .is_some_and(|coupon| !self.includes_coupon(&coupon))
+    }
+}
+
 /// The ledger time at which an issuer announced each distribution.
 pub type Announcements = BTreeMap<Distribution, u64>;
 
@@ -149,29 +173,30 @@ impl Market {
             .filter_map(|(instrument, date, time_ms)| Some((instrument.get_bond_terms()?, date, time_ms)))
     }
 
-    /// Returns whether a delivery of the listed `instrument` on `delivery_date` gives the buyer the coupons that it has paid
-    /// for in a trade for `value_date`. `is_priced_under` returns whether a version of the terms gives the trade's cash.
-    pub fn are_coupons_as_priced(
-        &self,
-        instrument: &Instrument,
-        (value_date, delivery_date): (Date, Date),
+    /// Returns the coupons of a trade in the listed `instrument` for `value_date`. `is_priced_under` returns whether a version
+    /// of the terms gives the trade's cash.
+    ///
+    /// Returns `None` for a pair, and for a bond whose terms have never changed unless `last_date` follows `value_date`.
+    pub fn find_priced_coupons<'a>(
+        &'a self,
+        instrument: &'a Instrument,
+        (value_date, last_date): (Date, Date),
         is_priced_under: impl Fn(&Instrument) -> bool,
-    ) -> bool {
-        let Some(terms) = instrument.get_bond_terms() else { return true };
+    ) -> Option<PricedCoupons<'a>> {
+        let current_terms = instrument.get_bond_terms()?;
         let superseded = self.history.superseded_terms.get(&instrument.id).map_or(&[][..], Vec::as_slice);
-        if superseded.is_empty() && delivery_date == value_date {
-            return true;
+        if superseded.is_empty() && last_date <= value_date {
+            return None;
         }
-        let delivered = terms.find_first_attached_coupon(delivery_date);
-        let versions = superseded.iter().map(|terms| &terms.instrument).chain([instrument]);
-        versions.filter(|version| is_priced_under(version)).filter_map(Instrument::get_bond_terms).any(
-            |terms| match (terms.find_first_attached_coupon(value_date), delivered) {
-                (Some(priced), Some(delivered)) => {
-                    priced.contains_midpoint_of(&delivered) && delivered.contains_midpoint_of(&priced)
-                }
-                (priced, delivered) => priced.is_none() && delivered.is_none(),
-            },
-        )
+        let mut versions = superseded.iter().map(|terms| &terms.instrument).chain([instrument]);
+        let terms =
+            versions.rfind(|version| is_priced_under(version)).unwrap_or(instrument).get_bond_terms()?;
+        Some(PricedCoupons {
+            id: &instrument.id,
+            current_terms,
+            first_coupon: terms.find_first_attached_coupon(value_date),
+            maturity_date: terms.maturity_date,
+        })
     }
 
     fn get_listing_date(&self, id: &InstrumentId) -> Date {

@@ -40,7 +40,7 @@ pub use auction::*;
 pub use calendar::{Calendar, TimeZone};
 pub use change::*;
 pub use copy_on_write::CopyOnWrite;
-pub use coupon_record::{Announcements, Coupon, CouponRecord, CouponVersions};
+pub use coupon_record::{Announcements, Coupon, CouponRecord, CouponVersions, PricedCoupons};
 pub use currency::{Asset, Currency};
 pub use date::Date;
 pub use day_count::DayCount;

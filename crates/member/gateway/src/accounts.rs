@@ -16,7 +16,7 @@ use vireo_wallet::{Allocation, Allocator, Funds, GroupId, Wallet};
 use crate::{
     api::{Controls, MembersFile, Setting},
     context::Caller,
-    distributions::Entitlements,
+    distributions::{Delivery, Entitlements},
     held_orders::HeldOrders,
     trades::PendingTrades,
     users::{StoredUser, UserKey, Users},
@@ -56,6 +56,8 @@ pub(crate) struct Account {
     /// The id of the latest call with which each API key has replaced each setting.
     setting_call_ids: HashMap<(PublicKey, Setting), u64>,
     pub entitlements: Entitlements,
+    /// The deliveries for which it may owe the buyer a coupon.
+    pub late_deliveries: Vec<Delivery>,
     pub held_orders: HeldOrders,
 }
 
@@ -72,6 +74,7 @@ impl Account {
             controls: Controls::default(),
             setting_call_ids: HashMap::new(),
             entitlements: Entitlements::default(),
+            late_deliveries: Vec::new(),
             held_orders: HeldOrders::default(),
         }
     }

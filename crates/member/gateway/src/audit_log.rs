@@ -10,6 +10,7 @@ use crate::{
         PaymentAction, PaymentUpdate, Reply,
     },
     context::{CallResult, Caller, Context, SyncAction},
+    distributions::is_market_claim_id,
     history::{History, Section},
     log::{LogRecord, UserRecord},
     payments::find_payment_sequence,
@@ -104,8 +105,10 @@ impl Context {
 
     /// Compares a payment that `account` has sent with the latest entry of its id. Other terms, or no entry, show a gap.
     pub fn check_audited_payment(&mut self, account: AccountIndex, applied: &PaymentUpdate) {
-        // No user requests a redemption.
-        if applied.kind == PaymentKind::Redemption {
+        // No user requests a redemption or a market claim.
+        if applied.kind == PaymentKind::Redemption
+            || applied.items.iter().any(|item| item.payment_id.as_deref().is_some_and(is_market_claim_id))
+        {
             return;
         }
         if let Some(index) = self.history.get_row(Section::AuditedPayments, &applied.nullifier) {

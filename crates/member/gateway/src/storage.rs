@@ -86,6 +86,9 @@ fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watc
             pending_trades: Arc::default(),
             controls: controls.clone(),
         }));
+    let late_deliveries = context.accounts.iter().flat_map(|account| {
+        account.late_deliveries.iter().map(|delivery| (account.keys.get_account(), delivery.clone()))
+    });
     Checkpoint {
         funds: CheckpointFunds { accounts: accounts.collect() },
         state: CheckpointState {
@@ -104,6 +107,7 @@ fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watc
                 .chain([CreditRecord::Recovered(context.credit.is_recovery_logged)])
                 .collect(),
             users: context.list_user_records(),
+            late_deliveries: late_deliveries.collect(),
         },
     }
 }
@@ -353,6 +357,10 @@ fn restore_checkpoint(
         *context.accounts.update_funds(index) = Funds::new(wallet);
         context.accounts[index].entitlements = entitlements;
         context.accounts[index].pending_trades = pending_trades;
+    }
+    for (key, delivery) in state.late_deliveries {
+        let Some(index) = context.accounts.find_account(&key) else { continue };
+        context.accounts[index].late_deliveries.push(delivery);
     }
     context.failures = FailureLog::from_tags(state.failure_tags);
     state.quotes.into_iter().for_each(|record| dealers.restore_record(context, record));

@@ -47,8 +47,8 @@ pub enum PendingReason {
     Hold,
     /// The trade's memo is invalid, so the obligation can only be cancelled.
     Unreadable,
-    /// After a change of the calendar or of the bond's terms, a settlement would give a coupon to another party than the
-    /// trade's price implies.
+    /// After a change of the calendar or of the bond's terms, a settlement would give the buyer a coupon that the trade's
+    /// price excludes. It waits for that coupon's record time.
     CouponChanged,
 }
 

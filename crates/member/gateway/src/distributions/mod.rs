@@ -1,9 +1,10 @@
-//! Claims the hosted accounts' coupons, and redeems their matured bonds.
+//! Claims the hosted accounts' coupons, passes on those that belong to a buyer, and redeems their matured bonds.
 //!
 //! An issuer learns a holding only after it has announced the payment, and then only its total.
 
 mod attestations;
 mod entitlements;
+mod market_claims;
 mod redemptions;
 mod wallet_history;
 
@@ -14,12 +15,16 @@ use vireo_issuer::api::{IssuerCall, IssuerRequest, MAX_CLAIMS_PER_CALL};
 use vireo_market::{Announcements, Asset, CouponRecord, Distribution, Request, list_market_commitments};
 use vireo_protocol::{AssetId, DateBound, Receipt, Side};
 
-pub(crate) use self::entitlements::Entitlements;
 use self::{
     attestations::Attestations,
     entitlements::{Entitlement, RecordedCoupon},
+    market_claims::{list_market_claims, prune_deliveries, record_deliveries},
     redemptions::Redemptions,
     wallet_history::{MAX_HISTORY_BYTES, WalletHistory},
+};
+pub(crate) use self::{
+    entitlements::Entitlements,
+    market_claims::{Delivery, MarketClaim, is_market_claim_id},
 };
 use crate::{accounts::AccountIndex, context::Context, payments::Payments};
 
@@ -80,6 +85,25 @@ fn is_payable(context: &Context, announcements: &Announcements, coupon: &Distrib
             .is_some_and(|recorded| context.market.is_coupon_announced(&recorded, announcements))
 }
 
+/// Starts the transfer of each claim whose coupon `issuer` pays. A seller that awaits the same coupon gets it first.
+fn pay_market_claims(
+    context: &mut Context,
+    payments: &mut Payments,
+    issuer: PublicKey,
+    announcements: &Announcements,
+) {
+    let mut claims = Vec::from_iter(list_market_claims(context));
+    let mut payable_coupons = BTreeMap::new();
+    claims.retain(|(account, MarketClaim { coupon, .. })| {
+        let mut entitlements = context.accounts[*account].entitlements.coupons.iter();
+        coupon.issuer == issuer
+            && *(payable_coupons.entry(coupon.distribution.clone()))
+                .or_insert_with(|| is_payable(context, announcements, &coupon.distribution))
+            && !entitlements.any(|entitlement| entitlement.coupon.distribution == coupon.distribution)
+    });
+    claims.into_iter().for_each(|(account, claim)| payments.start_market_claim(context, account, claim));
+}
+
 /// No call needs a request id, since a reply states what it answers.
 fn send_call(context: &mut Context, issuer: PublicKey, call: IssuerCall) {
     let issuer_key = context.configuration.get_accounts().get_issuer_key(issuer);
@@ -118,15 +142,21 @@ impl Distributions {
         let stages = ["pending_trade", "attestation", "announcement", "payment"];
         let (mut record_times_ms, mut payable_coupons) =
             (BTreeMap::from(stages.map(|stage| (stage, u64::MAX))), BTreeMap::new());
-        for entitlement in context.accounts.iter().flat_map(|account| &account.entitlements.coupons) {
-            let RecordedCoupon { distribution, issuer, record_time_ms, .. } = &entitlement.coupon;
+        let market_claims = Vec::from_iter(list_market_claims(context));
+        let entitlements = context.accounts.iter().flat_map(|account| &account.entitlements.coupons);
+        let coupons = (entitlements.map(|entitlement| (&entitlement.coupon, Some(entitlement))))
+            .chain(market_claims.iter().map(|(_, claim)| (&claim.coupon, None)));
+        for (RecordedCoupon { distribution, issuer, record_time_ms, .. }, entitlement) in coupons {
             let check_payable = || {
                 (self.announcements.get(issuer))
                     .is_some_and(|announcements| is_payable(context, announcements, distribution))
             };
-            let stage = if !entitlement.holding.is_final() {
+            let stage = if entitlement.is_some_and(|entitlement| !entitlement.holding.is_final()) {
                 "pending_trade"
-            } else if entitlement.find_unattested_range(&context.configuration).is_some() {
+            } else if entitlement
+                .and_then(|entitlement| entitlement.find_unattested_range(&context.configuration))
+                .is_some()
+            {
                 "attestation"
             } else if *payable_coupons.entry(distribution).or_insert_with(check_payable) {
                 "payment"
@@ -155,6 +185,7 @@ impl Distributions {
             self.history_byte_count += history.get_or_insert(WalletHistory::new(wallet)).add_receipt(receipt);
         }
         context.accounts[account].entitlements.finish_claim(receipt.get_event());
+        record_deliveries(context, account, receipt);
         self.redemptions.observe_event(account, receipt.get_event());
     }
 
@@ -208,6 +239,8 @@ impl Distributions {
         self.next_poll_ms = context.now_ms + POLL_INTERVAL_MS;
         let coupons = context.accounts.iter().flat_map(|account| &account.entitlements.coupons);
         let mut issuers: BTreeSet<_> = coupons.map(|entitlement| entitlement.coupon.issuer).collect();
+        prune_deliveries(context);
+        issuers.extend(list_market_claims(context).map(|(_, claim)| claim.coupon.issuer));
         let matured_bonds = self.redemptions.update_holdings(context, ledger_time_ms);
         issuers.extend(
             matured_bonds.iter().map(|asset| context.configuration.issuers[asset.get_issuer_index()]),
@@ -257,6 +290,7 @@ impl Distributions {
         for chunk in claims.chunks(MAX_CLAIMS_PER_CALL) {
             send_call(context, issuer, IssuerCall::ClaimCoupons(chunk.to_vec()));
         }
+        pay_market_claims(context, payments, issuer, announcements);
         self.redemptions.start_redemptions(context, payments, issuer_index, announcements);
     }
 }

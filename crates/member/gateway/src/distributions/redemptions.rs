@@ -96,8 +96,7 @@ impl Redemptions {
             self.holdings.values().filter(|operation| is_running(payments, operation)).count();
         let mut owed_assets = BTreeMap::new();
         for (&(account, asset), operation) in &mut self.holdings {
-            let list_assets =
-                || list_owed_assets(&context.market, context.accounts[account].get_wallet().get_book());
+            let list_assets = || list_owed_assets(context.accounts[account].get_wallet().get_book());
             if running_count < MAX_CONCURRENT_REDEMPTIONS
                 && account < context.complete_account_count
                 && asset.get_issuer_index() == issuer_index

@@ -18,7 +18,7 @@ pub(crate) use self::writer::{CheckpointProgress, LogWriter};
 use crate::{
     api::{AuditEntry, Controls, CreditControls, Failure, NewOrder, Setting},
     copies::{CopyProgress, FinalFailure, SettingVersion},
-    distributions::Entitlements,
+    distributions::{Delivery, Entitlements},
     failures::{FailureTags, TagAliases},
     finished::Finished,
     history::RecentRows,
@@ -222,4 +222,6 @@ pub(crate) struct CheckpointState {
     pub attempt_drafts: Vec<(Nullifier, Arc<AttemptDraft>)>,
     pub run: Option<RunProgress>,
     pub users: Vec<UserRecord>,
+    /// By seller.
+    pub late_deliveries: Vec<(PublicKey, Delivery)>,
 }

@@ -17,12 +17,9 @@ pub(super) fn find_due_date(market: &Market, booked: &BookedObligation) -> Optio
     Some(market.compute_due_date(booked.find_settlement_date()?, assets))
 }
 
-/// Returns the assets that the account delivers under the obligations of `book` that the gateways will still settle.
-pub(crate) fn list_owed_assets(market: &Market, book: &Book) -> BTreeSet<AssetId> {
-    let obligations = book.list_obligations().filter(|booked| {
-        find_due_date(market, booked)
-            .is_some_and(|due_date| !is_coupon_changed(market, booked, due_date, market.settlement_date))
-    });
+/// Returns the assets that the account delivers under the readable obligations of `book`.
+pub(crate) fn list_owed_assets(book: &Book) -> BTreeSet<AssetId> {
+    let obligations = book.list_obligations().filter(|booked| booked.lines.is_some());
     let assets = obligations.flat_map(|booked| {
         booked.obligation.lines.iter().map(|line| line.assets.select_leg(booked.role, (), ()).0)
     });

@@ -36,6 +36,7 @@ use self::{
 pub(crate) use self::{
     account_view::list_owed_assets,
     batch::MIN_REMAINING_MS,
+    coupons::find_priced_coupons,
     reports::{get_funding, get_obligation, list_obligations},
 };
 use crate::{

@@ -36,6 +36,7 @@ use crate::{
     accounts::{AccountIndex, BOND_ACCOUNT, Holder},
     api::{ApiError, AuditAction, ErrorCode, NewPayment, PaymentAction, Reply},
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
+    distributions::{MarketClaim, is_market_claim_id},
     finished::Fingerprint,
     reads::Reads,
     shares::Shares,
@@ -79,6 +80,11 @@ impl Payments {
         payment: NewPayment,
     ) -> CallResult {
         check_id("payment_id", &payment.payment_id)?;
+        if is_market_claim_id(&payment.payment_id) {
+            let message =
+                format!("payment_id {:?} is reserved for a coupon of a netted trade", payment.payment_id);
+            return Err(create_argument_error(message));
+        }
         let purpose = validate_payment(context, account, &payment)?;
         let released_fingerprint =
             Some(Fingerprint::new(&(&payment.payment_id, &payment.asset, &payment.action)));
@@ -151,6 +157,26 @@ impl Payments {
         self.insert_operation(nullifier, operation);
         self.retry_operation(context, &nullifier);
         Some(nullifier)
+    }
+
+    /// Starts the transfer of the unpaid `claim`, unless it is in progress or cannot apply now. The caller repeats the call.
+    pub fn start_market_claim(&mut self, context: &mut Context, account: AccountIndex, claim: MarketClaim) {
+        let Some(buyer) = context.market.get_member_by_account(&claim.buyer) else { return };
+        let (kind, asset, payee) = (PaymentKind::Transfer, claim.cash_asset, buyer.address);
+        let purpose = Purpose::Payment { kind, asset, payee, amounts: vec![claim.amount] };
+        let tag = context.accounts[account].keys.viewing_key.derive_payment_tag(&claim.payment_id);
+        let reference = claim.format_reference();
+        let request = PaymentRequest { reference, ..PaymentRequest::new(account, purpose, claim.payment_id) };
+        let operation = Operation::new(request, tag);
+        let nullifier = operation.compute_nullifier(context);
+        if self.operation_shares.has_capacity(account, MAX_OPERATIONS / 2)
+            && !self.has_operation(&nullifier)
+            && operation.check_unfrozen(context).is_ok()
+            && context.accounts[account].get_funds().allocator.get_total(&asset) >= claim.amount.into()
+        {
+            self.insert_operation(nullifier, operation);
+            self.retry_operation(context, &nullifier);
+        }
     }
 
     pub fn has_operation(&self, nullifier: &Nullifier) -> bool {

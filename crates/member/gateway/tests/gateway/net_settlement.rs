@@ -97,7 +97,7 @@ impl Fixture {
         self.count_events(|event| <&str>::from(event) == name)
     }
 
-    fn wipe_gateway(&mut self, member: &str) {
+    pub fn wipe_gateway(&mut self, member: &str) {
         self.simulation.wipe_node(get_gateway(member));
         self.simulation.restart_node(get_gateway(member));
     }
@@ -457,7 +457,8 @@ fn pay_the_seller_one_coupon_for_bonds_that_are_in_escrow_at_the_record_time() {
 
     assert_eq!([fixture.count_sets("set_tendered"), fixture.count_sets("set_settled")], [1, 1]);
     let balances = [CLIENT, DEALER].map(|member| fixture.get_balance(member, "USD")[0]);
-    assert_eq!(balances, [cash + 3 * COUPON_PER_MILLION, 3 * MILLION - cash]);
+    // The issuer pays the seller for all three millions, and the seller passes the coupon of the two sold ones on.
+    assert_eq!(balances, [cash + COUPON_PER_MILLION, 3 * MILLION - cash + 2 * COUPON_PER_MILLION]);
 }
 
 #[test]

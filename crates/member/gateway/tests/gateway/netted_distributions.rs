@@ -1,16 +1,18 @@
 //! The coupons and the redemption of a bond that an open obligation delivers.
 
 use vireo_gateway::api::*;
-use vireo_market::MarketChange;
-use vireo_protocol::Side;
+use vireo_market::{CouponFrequency, MarketChange};
+use vireo_market_sync::MarketMessage;
+use vireo_protocol::{Event, Side};
 use vireo_prover::testing::BOND_ID;
 
 use crate::{
     changes::change_market,
     distributions::{
-        COUPON_PER_MILLION, announce_coupon, announce_dated_coupon, correct_bond, read_cash,
+        COUPON_PER_MILLION, announce_coupon, announce_dated_coupon, correct_bond, read_cash, read_gauge,
         roll_to_coupon_date,
     },
+    faults::write_checkpoint,
     fixture::*,
     net_settlement::{DEALER, TWO_PASSES_MS},
     netted_orders::parse_date,
@@ -30,9 +32,17 @@ fn create_fixture(seed: u64) -> Fixture {
     fixture
 }
 
+fn count_transfers(fixture: &Fixture, sender: &str, payee: &str) -> usize {
+    let [sender, payee] = [sender, payee]
+        .map(|id| fixture.network.market.get_member(&parse_member(id)).unwrap().address.account);
+    fixture.count_events(|event| {
+        matches!(event, Event::PaymentApplied(effects) if (effects.sender, effects.payouts[0].owner) == (sender, payee))
+    })
+}
+
 #[test]
-fn settle_no_trade_whose_coupon_a_market_change_has_moved_to_the_seller() {
-    let changes: [fn(&mut Fixture); 4] = [
+fn settle_a_trade_whose_coupon_a_market_change_has_moved_to_the_seller() {
+    let changes: [fn(&mut Fixture); 5] = [
         |fixture| change_market(fixture, MarketChange::AddHoliday(parse_date(HOLIDAY))),
         |fixture| {
             let change = MarketChange::AddCurrencyHoliday("USD".parse().unwrap(), parse_date(VALUE_DATE));
@@ -41,27 +51,30 @@ fn settle_no_trade_whose_coupon_a_market_change_has_moved_to_the_seller() {
         |fixture| correct_bond(fixture, |bond| bond.ex_dividend_days = 4),
         // The value date then accrues interest too, but in the next period.
         |fixture| correct_bond(fixture, |bond| bond.maturity_date = parse_date("2034-08-08")),
+        // The correction records the first quarter for the seller, and the buyer holds the bonds for the second.
+        |fixture| correct_bond(fixture, |bond| bond.coupon_frequency = CouponFrequency::Quarterly),
     ];
-    for change in changes {
+    for (index, change) in changes.into_iter().enumerate() {
         let mut fixture = create_fixture(1);
-        let trade = fixture.book_trade("order", Side::Buy, MILLION, 1);
-        assert!(trade.lines[0].accrued > 0);
+        announce_coupon(&mut fixture);
+        let line = fixture.book_trade("order", Side::Buy, MILLION, 1).lines.remove(0);
+        assert!(line.accrued > 0);
 
         change(&mut fixture);
 
-        fixture.run_for(2_000);
-        let reasons = [CLIENT, DEALER].map(|member| fixture.get_obligation(member, trade.nullifier).reason);
-        assert_eq!(reasons, [Some(PendingReason::CouponChanged); 2]);
         for date in [VALUE_DATE, "2027-02-10"] {
             fixture.roll_date(date);
             fixture.run_for(TWO_PASSES_MS);
         }
-        assert_eq!(fixture.count_sets("set_tendered"), 0);
-        fixture.update_cancellation(CLIENT, trade.nullifier, CancellationAction::Propose).unwrap();
-        fixture.run_for(2_000);
-        let status =
-            fixture.update_cancellation(DEALER, trade.nullifier, CancellationAction::Accept).unwrap();
-        assert!(matches!(status.state, ObligationState::Cancelled(_)));
+        assert_eq!(fixture.get_balance(CLIENT, BOND_ID)[0], MILLION, "change {index}");
+        roll_to_coupon_date(&mut fixture);
+        let expected = [
+            11 * MILLION - line.cash + COUPON_PER_MILLION,
+            10 * COUPON_PER_MILLION,
+            line.cash + 9 * COUPON_PER_MILLION,
+        ];
+        assert_eq!(read_cash(&mut fixture), expected, "change {index}");
+        assert_eq!(count_transfers(&fixture, DEALER, CLIENT), 1, "change {index}");
     }
 }
 
@@ -71,10 +84,14 @@ fn settle_a_trade_without_its_coupon_only_once_a_postponed_record_time_has_passe
     announce_coupon(&mut fixture);
     change_market(&mut fixture, MarketChange::AddHoliday(parse_date(HOLIDAY)));
     fixture.run_for(2_000);
-    let line = fixture.book_trade("order", Side::Buy, MILLION, 1).lines.remove(0);
+    let mut trade = fixture.book_trade("order", Side::Buy, MILLION, 1);
+    let line = trade.lines.remove(0);
     assert!(line.accrued < 0);
 
     change_market(&mut fixture, MarketChange::RemoveHoliday(parse_date(HOLIDAY)));
+    fixture.run_for(2_000);
+    let reasons = [CLIENT, DEALER].map(|member| fixture.get_obligation(member, trade.nullifier).reason);
+    assert_eq!(reasons, [Some(PendingReason::CouponChanged); 2]);
     for date in [VALUE_DATE, "2027-02-10"] {
         fixture.roll_date(date);
         fixture.run_for(TWO_PASSES_MS);
@@ -119,7 +136,6 @@ fn redeem_no_bonds_of_a_seller_before_its_overdue_delivery() {
 }
 
 #[test]
-#[should_panic(expected = "the buyer has paid the accrued interest, and has no coupon")]
 fn pay_the_buyer_the_coupon_of_a_trade_that_fails_across_its_record_time() {
     let mut fixture = create_fixture(5);
     announce_coupon(&mut fixture);
@@ -139,18 +155,107 @@ fn pay_the_buyer_the_coupon_of_a_trade_that_fails_across_its_record_time() {
     );
 }
 
-#[test]
-#[should_panic(expected = "the trade has not settled")]
-fn settle_a_trade_whose_coupon_a_holiday_has_moved_to_the_seller() {
-    let mut fixture = create_fixture(6);
-    announce_coupon(&mut fixture);
-    let cash = fixture.book_trade("order", Side::Buy, MILLION, 1).lines[0].cash;
-    change_market(&mut fixture, MarketChange::AddHoliday(parse_date(HOLIDAY)));
-
+/// Books the client's sale of [`MILLION`], which it cannot deliver until the record time has passed. Returns its cash.
+fn settle_late_sale(fixture: &mut Fixture) -> u64 {
+    fixture.deposit_notes(DEALER, "USD", &[2 * MILLION]);
+    let cash = fixture.book_trade("order", Side::Sell, MILLION, 1).lines[0].cash;
     fixture.roll_date(VALUE_DATE);
-    fixture.run_for(TWO_PASSES_MS);
-    roll_to_coupon_date(&mut fixture);
+    fixture.roll_date("2027-02-10");
+    fixture.run_for(2_000);
+    fixture.deposit_notes(CLIENT, BOND_ID, &[MILLION]);
+    fixture.run_for(2 * TWO_PASSES_MS);
+    assert_eq!(fixture.get_balance(DEALER, BOND_ID)[0], 11 * MILLION);
+    cash
+}
 
-    assert_eq!(fixture.get_balance(CLIENT, BOND_ID)[0], MILLION, "the trade has not settled");
-    assert_eq!(read_cash(&mut fixture)[0], 11 * MILLION - cash + COUPON_PER_MILLION);
+#[test]
+fn pass_a_coupon_on_once_after_its_payment_whatever_happens_to_the_sellers_disk() {
+    let faults: [fn(&mut Fixture); 3] = [
+        |_| {},
+        |fixture| {
+            write_checkpoint(fixture);
+            fixture.simulation.restart_node(get_gateway(CLIENT));
+        },
+        |fixture| fixture.wipe_gateway(CLIENT),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut fixture = create_fixture(6);
+        let cash = settle_late_sale(&mut fixture);
+        inject_fault(&mut fixture);
+        roll_to_coupon_date(&mut fixture);
+        assert_eq!(read_cash(&mut fixture), [11 * MILLION + cash, 0, 2 * MILLION - cash], "fault {index}");
+        let audit_log = fixture.read_audit_log();
+
+        announce_coupon(&mut fixture);
+
+        // The seller held no bonds at the record time, so it pays from the accrued interest that it has received.
+        let expected = [
+            11 * MILLION + cash - COUPON_PER_MILLION,
+            10 * COUPON_PER_MILLION,
+            2 * MILLION - cash + 11 * COUPON_PER_MILLION,
+        ];
+        assert_eq!(read_cash(&mut fixture), expected, "fault {index}");
+        assert_eq!(fixture.read_audit_log(), audit_log, "fault {index}");
+        inject_fault(&mut fixture);
+        assert_eq!(read_cash(&mut fixture), expected, "fault {index}");
+    }
+}
+
+#[test]
+fn pass_a_coupon_on_as_soon_as_the_seller_has_the_cash() {
+    let mut fixture = create_fixture(7);
+    let cash = settle_late_sale(&mut fixture);
+    let mut send_transfer = |payment_id: &str| {
+        let action = PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount: 11 * MILLION + cash };
+        let (payment_id, asset) = (payment_id.to_owned(), "USD".parse().unwrap());
+        let payment = NewPayment { payment_id, asset, action, reference: String::new() };
+        let call = Call::SubmitPayment { member: parse_member(CLIENT), payment };
+        fixture.send_call(CLIENT, call).map(drop).map_err(|error| error.code)
+    };
+    let reserved_id = format!("market-claim-{}-0-2027-02-15", "0".repeat(64));
+    assert_eq!(
+        [&reserved_id, "market-claim-1"].map(&mut send_transfer),
+        [Err(ErrorCode::InvalidArgument), Ok(())]
+    );
+    announce_coupon(&mut fixture);
+    roll_to_coupon_date(&mut fixture);
+    assert_eq!(read_cash(&mut fixture)[2], 2 * MILLION - cash + 10 * COUPON_PER_MILLION);
+    let read_age = |fixture: &Fixture| {
+        let series = "vireo_gateway_unpaid_coupon_age_seconds{stage=\"payment\"}";
+        read_gauge(fixture.simulation.get_core(fixture.client_gateway), series)
+    };
+    assert!(read_age(&fixture) > 0.0);
+
+    fixture.deposit_notes(CLIENT, "USD", &[COUPON_PER_MILLION]);
+
+    assert_eq!(read_cash(&mut fixture)[2], 2 * MILLION - cash + 11 * COUPON_PER_MILLION);
+    assert_eq!(read_age(&fixture), 0.0);
+}
+
+#[test]
+fn pass_a_coupon_on_if_the_seller_learns_of_the_record_time_after_its_delivery() {
+    let mut fixture = create_fixture(8);
+    announce_coupon(&mut fixture);
+    fixture.deposit_notes(CLIENT, BOND_ID, &[MILLION]);
+    fixture.deposit_notes(DEALER, "USD", &[2 * MILLION]);
+    let cash = fixture.book_trade("order", Side::Sell, MILLION, 1).lines[0].cash;
+    fixture.simulation.crash_node(get_gateway(DEALER));
+    fixture.roll_date(VALUE_DATE);
+    fixture.run_until(|fixture| fixture.count_sets("set_tendered") == 1);
+    let seller = get_gateway(CLIENT);
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        envelope.peer != seller || envelope.decode::<MarketMessage>().is_err()
+    });
+    roll_to_coupon_date(&mut fixture);
+    fixture.simulation.restart_node(get_gateway(DEALER));
+    fixture.run_for(TWO_PASSES_MS);
+    assert_eq!((fixture.count_sets("set_settled"), count_transfers(&fixture, CLIENT, DEALER)), (1, 0));
+    assert_eq!(fixture.get_balance(CLIENT, "USD")[0], 11 * MILLION + cash);
+
+    fixture.simulation.set_message_filter(|_, _| true);
+    fixture.run_for(TWO_PASSES_MS);
+
+    let expected =
+        [11 * MILLION + cash, 10 * COUPON_PER_MILLION, 2 * MILLION - cash + 11 * COUPON_PER_MILLION];
+    assert_eq!(read_cash(&mut fixture), expected);
 }

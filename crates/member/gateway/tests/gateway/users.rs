@@ -81,7 +81,7 @@ impl Fixture {
         users.iter().map(|user| format!("{} {}", user.user_id, user.scopes.join_names(","))).collect()
     }
 
-    fn read_audit_log(&mut self) -> Vec<(String, AuditAction, Option<u64>)> {
+    pub fn read_audit_log(&mut self) -> Vec<(String, AuditAction, Option<u64>)> {
         let call = Call::ListAuditEntries { member: parse_member(CLIENT), first_index: 0, max_count: 1_000 };
         let Ok(Reply::AuditEntries(page)) = self.send_call(CLIENT, call) else { panic!("expected entries") };
         assert!(page.entries.iter().map(|(entry, _)| entry.index).eq(0..page.entry_count));

@@ -46,7 +46,7 @@ mirror_enum!(
     /// - `counterparty`: the member can fund all its due obligations in these assets.
     /// - `hold`: a hold or `max_overdue_value` applies, or the member has never granted the counterparty credit.
     /// - `unreadable`: the trade's memo is invalid, so the obligation can only be cancelled.
-    /// - `coupon_changed`: after a market change, a settlement would give a coupon to another party than the price implies.
+    /// - `coupon_changed`: after a market change, a settlement would give the buyer a coupon that the price excludes.
     PendingReason = api::PendingReason { OwnCash, OwnSecurities, Counterparty, Hold, Unreadable, CouponChanged }
 );
 mirror_enum!(
