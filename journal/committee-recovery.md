@@ -49,17 +49,14 @@ R adds 1 ms of ledger time and starts no window, and the next block adds at most
    wiped ones never got their ten reports, and `abstain_after_losing_votes_even_if_all_peers_restart` failed.
 6. **R commits to the operators' signatures,** so two copies of one proposal could give two blocks. Approvals end at the threshold, and one file goes round.
 7. **A lying survivor could reorder the approvals,** clear the signatures and pass the file on. The next survivor then executed another block than the earlier ones, for good.
-   Only the threshold's number of approvals, in ascending order, is now executed. A liar that also holds an operator's key can still exchange one, so firms compare the file with the published one.
+   Only the threshold's number of approvals, in ascending order, is now executed. A liar that also holds an operator's key could still exchange one, until the survivors [signed in order](bug-exchanged-approval-split-survivors.md).
 8. **A file without a change had nothing that vouched for its survivors.** A liar could turn a half-signed recovery into one, drop the survivor that had refused, and get the lost keys' signatures
    without `--absent`, which is the fork of item 1. Each survivor now needs a seal at the file's parent.
 9. **A healthy network could be sealed node by node,** and halted at the sixth. `seal` now asks the peers, and refuses if the node and the ready ones are a quorum. With six lost that cannot be, so no option overrides it.
 10. **After two recoveries no node of the genesis file was left,** and the new nodes waited for ever, although ten survivors called them. A node in standby now takes changes from any peer, since each verifies by itself.
 
-What remains: if survivors execute two different files and neither has six, only `--accept-loss` goes on. A disk that was rolled back and never started again is taken for a survivor's, and counts in B.
-
-Two ways to exclude that split were considered, and neither is built. A survivor that undoes R for an equal change with other approvals would have signed two headers of one height, and both could be
-certified. Survivors that sign in the order of their indexes, each only after all earlier ones, could not split. But every recovery would then follow a fixed order across firms, and each silent survivor would need a decision
-before anyone after it can sign. The split itself loses no receipt, since both sides share the parent.
+What remains: two approved files with disjoint survivors, or a correct survivor that is declared absent, can still split them. If neither side has six, only `--accept-loss` goes on, though no receipt is lost, since both share the parent.
+A disk that was rolled back and never started again is taken for a survivor's, and counts in B.
 
 A recovery keeps receipts, but not every proof: six nodes hold each pack. Surviving ten lost disks would take 11 copies, or 83% more of the nodes' largest data, for what one archiver already keeps.
 Nor can it restore a market update that every holder has lost, since the ledger has only its digest. The operators' change file is then the only copy.

@@ -21,7 +21,7 @@ use vireo_harness::{
     sandbox::{create_sandbox_spec, fund_sandbox},
 };
 use vireo_protocol::limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM};
-use vireo_runtime::read_configuration;
+use vireo_runtime::{NodeConfig, read_configuration, read_json};
 use vireo_store::Store;
 use vireo_workload::Workload;
 
@@ -301,6 +301,15 @@ fn halt_a_committee_from_backups_and_stop_a_gateway_at_its_second_history() {
         test.run_vireo(&format!("backup create {} --output backup-{name}", format_config(name)));
     }
     test.run_vireo("order submit --id lost --side buy --quantity 1000 --instrument ZZ0000000016");
+    let replicas = ["", ".1", ".2"].map(|suffix| format!("{GATEWAY}{suffix}"));
+    let statuses = test.read_json("history status", 0);
+    let lost_height =
+        statuses.as_array().unwrap().iter().map(|row| row["certified_height"].as_u64()).max().unwrap();
+    for name in &replicas {
+        let path = test.get_path(&format!("net/nodes/{name}/data/ledger-header.json"));
+        let read_height = || read_json::<serde_json::Value>(&path).ok()?["header"]["height"].as_u64();
+        wait_until(|| read_height() >= lost_height);
+    }
     committee.kill_nodes(&names);
     for name in &names {
         committee.delete_data(name);
@@ -317,25 +326,20 @@ fn halt_a_committee_from_backups_and_stop_a_gateway_at_its_second_history() {
     committee.run_step("sign", &names);
     committee.run_step("finish", &names);
     committee.start_nodes(&names);
-    let count_forks = || test.read_logs(GATEWAY).matches("ledger_fork").count();
-    wait_until(|| count_forks() > 0);
-    test.network.kill_node(GATEWAY).unwrap();
-    let previous_count = count_forks();
-    let replicas = ["", ".1", ".2"].map(|suffix| format!("{GATEWAY}{suffix}"));
-    committee.start_nodes(&replicas);
-    let mut has_failed = |name| {
-        committee
-            .processes
-            .get_mut(name)
-            .unwrap()
-            .0
-            .try_wait()
-            .unwrap()
-            .is_some_and(|status| !status.success())
+    let count_forks = |name: &str| {
+        let config = NodeConfig::load(test.get_path(&format!("net/nodes/{name}/config.toml"))).unwrap();
+        fs::read_to_string(config.log_file.unwrap()).unwrap().matches("ledger_fork").count()
     };
-    // The third has no quorum.
-    wait_until(|| replicas.iter().filter(|name| has_failed(*name)).count() >= 2);
-    assert!(count_forks() >= previous_count + 2, "a restarted replica has not found the fork");
+    // The last one has no quorum, and so no session.
+    wait_until(|| replicas.iter().all(|name| count_forks(name) > 0));
+    test.network.kill_node(GATEWAY).unwrap();
+    for name in &replicas {
+        let previous_count = count_forks(name);
+        committee.start_nodes(std::slice::from_ref(name));
+        let process = &mut committee.processes.get_mut(name).unwrap().0;
+        wait_until(|| process.try_wait().unwrap().is_some_and(|status| !status.success()));
+        assert!(count_forks(name) > previous_count, "{name} has not found the fork after its restart");
+    }
 }
 
 #[test]

@@ -40,6 +40,18 @@ pub enum PositionError {
         "it is of another network, or of a history that a recovery has discarded; read again from the start"
     )]
     UnknownHistory,
+    #[error(
+        "it is of an earlier release, so it names no history, and it is unknown whether a recovery has discarded its \
+         events above height {shared_height}; read again from the start"
+    )]
+    Ambiguous { shared_height: u64 },
+}
+
+impl PositionError {
+    /// Returns why a cursor of `history` that follows an event above `shared_height` is refused.
+    pub fn above_height(shared_height: u64, history: Option<HistoryId>) -> Self {
+        if history.is_some() { Self::Discarded { shared_height } } else { Self::Ambiguous { shared_height } }
+    }
 }
 
 /// The current history, and those that it has replaced.

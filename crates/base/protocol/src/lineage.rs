@@ -46,10 +46,11 @@ impl Configuration {
         self.list_changes().iter().filter(|certified| certified.get_change().accepts_loss())
     }
 
-    /// Returns the known change that has the number of `change`, if it is another one.
-    pub fn find_rival_change(&self, change: &Change) -> Option<&CertifiedChange> {
+    /// Returns the known change that has the number of the one in `receipt`, if it is another one or in another block.
+    pub fn find_rival_change(&self, receipt: &Receipt) -> Option<&CertifiedChange> {
+        let change = &receipt.get_event().find_change()?.change;
         let known = self.list_changes().get(change.number.checked_sub(1)? as usize)?;
-        (known.get_change() != change).then_some(known)
+        (known.get_change() != change || known.get_header() != receipt.get_header()).then_some(known)
     }
 
     /// Fails if `held` omits a change at or below its height.
@@ -73,7 +74,7 @@ impl Configuration {
         for receipt in receipts {
             let recovery = receipt.get_event().find_change().filter(|signed| signed.change.accepts_loss());
             let Some(signed) = recovery else { continue };
-            let Some(known) = self.find_rival_change(&signed.change) else { continue };
+            let Some(known) = self.find_rival_change(receipt) else { continue };
             let number = signed.change.number;
             // The operators' signatures come first, since copying the earlier changes costs far more.
             if self.check_signed_change(signed).is_err() {

@@ -22,9 +22,7 @@ impl ChangeReceipt {
         path: &Path,
         configuration: &mut Arc<Configuration>,
     ) -> Result<(), FileError> {
-        let mut signed_changes = changes.iter().filter_map(|change| change.0.get_event().find_change());
-        if let Some(rival) = signed_changes.find_map(|signed| configuration.find_rival_change(&signed.change))
-        {
+        if let Some(rival) = changes.iter().find_map(|change| configuration.find_rival_change(&change.0)) {
             let reason = format!(
                 "ledger_fork: its change {} differs from the one at height {} that is already known, as from the \
                  {CHANGES_FILE} beside the genesis file, so a recovery has discarded one of them; see docs/operating/recovery.md",

@@ -41,7 +41,7 @@ impl StoredCursor {
     pub fn resolve_position(self, lineage: &Lineage) -> Result<FeedCursor, PositionError> {
         match lineage.find_shared_height(self.history)? {
             Some(shared_height) if shared_height < self.cursor.position.0 => {
-                Err(PositionError::Discarded { shared_height })
+                Err(PositionError::above_height(shared_height, self.history))
             }
             _ => Ok(self.cursor),
         }

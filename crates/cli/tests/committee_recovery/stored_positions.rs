@@ -159,6 +159,8 @@ fn refuse_exactly_the_positions_that_a_recovery_has_discarded() {
         test.check_error(&format_feed(&lost.feed_cursor), 2, "a recovery has discarded");
         assert_eq!(test.run_vireo(&format_feed(&kept.feed_cursor)), "");
     }
+    let old_feed = format!("{FEED} --after {}", remove_history(&lost.feed_cursor));
+    test.check_error(&old_feed, 2, "it is of an earlier release");
     let statement = "statement --output new.statement --after-checkpoint";
     test.check_error(&format!("{statement} lost.checkpoint"), 2, "a recovery has discarded");
     assert_eq!(test.read_json(&format!("{statement} kept.checkpoint"), 0)["movement_count"], 2);

@@ -66,7 +66,7 @@ fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
         // Its first variants are those of `Mode`.
         ("mode: Mode, path_count", "mode: OrderMode, path_count"),
     ];
-    const CHANGED_DECLARATIONS: [&str; 20] = [
+    const CHANGED_DECLARATIONS: [&str; 21] = [
         // `storage/version6.rs` of the gateway converts these.
         "gateway: struct Checkpoint",
         "gateway: struct PaymentIndex",
@@ -77,6 +77,8 @@ fn keep_or_migrate_each_record_that_b0d8e7dc_has_stored() {
         " for SharedQueue<T> ",
         // Its appended field reads as zero.
         "gateway: struct ControlsCopy ",
+        // Version 1 has no nonce, which reads as zero.
+        "settlement: struct Recovery ",
         // An unused flag or tag marks what these have gained.
         " for OrderAuthorization ",
         " for Submission ",

@@ -237,6 +237,17 @@ fn open_the_network_of_b0d8e7dc_and_trade_with_one_replica_with_three_and_under_
 }
 
 #[test]
+fn verify_the_signed_recovery_file_of_b0d8e7dc() {
+    let directory = unpack_network();
+    let recovery: vireo_settlement::Recovery = read_json(directory.get_path("recovery.json")).unwrap();
+    let mut genesis = std::sync::Arc::new(read_json(directory.get_path("net/genesis.json")).unwrap());
+
+    recovery.verify(&mut genesis).unwrap();
+
+    assert_eq!(recovery.list_signers(), (0..11).collect());
+}
+
+#[test]
 fn migrate_the_gateways_of_b0d8e7dc_after_crashes() {
     let test = start_after_gateway_crashes(unpack_network());
 

@@ -1,6 +1,7 @@
 //! `vireo recovery`: the steps that restart a ledger after the loss of more than five settlement disks.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -57,15 +58,12 @@ pub enum RecoveryCommand {
     },
     /// Step 3, by a threshold of operators: show the recovery, and add a signature to its file
     Approve(SignArguments),
-    /// Step 4, on each survivor: execute the recovery, which cannot be undone, and add the node's signatures to its file
-    Sign(FileArguments),
+    /// Step 4, on each survivor in order of index: execute the recovery, which cannot be undone, and add the node's signatures to its file
+    Sign(SignerArguments),
     /// Step 5, until 11 nodes have signed: add the signatures of a lost node's key, after `backup import-keys`
     SignOffline {
         #[command(flatten)]
-        arguments: FileArguments,
-        /// The indexes of survivors that cannot or will not sign. Each counts as a lost node
-        #[arg(long = "absent", value_name = "INDEX", value_delimiter = ',')]
-        absent_indexes: Vec<u8>,
+        arguments: SignerArguments,
         /// Sign although fewer than six survivors have. Final receipts may then be lost
         #[arg(long = "accept-loss")]
         is_loss_accepted: bool,
@@ -95,16 +93,32 @@ pub struct FileArguments {
     node: NodeArgument,
 }
 
-impl FileArguments {
-    fn add_signatures(&self, sign: impl FnOnce(StoppedNode, &mut Recovery) -> Result<()>) -> Result<()> {
-        let mut recovery = read_json(&self.file)?;
-        sign(self.node.open_node()?, &mut recovery)
-            .with_context(|| format!("cannot sign {}", self.file.display()))?;
-        write_json(&self.file, &recovery)?;
+#[derive(clap::Args)]
+pub struct SignerArguments {
+    #[command(flatten)]
+    files: FileArguments,
+    /// The indexes of survivors that cannot or will not sign. Each counts as a lost node
+    #[arg(long = "absent", value_name = "INDEX", value_delimiter = ',')]
+    absent_indexes: Vec<u8>,
+}
+
+impl SignerArguments {
+    fn add_signatures(
+        self,
+        sign: impl FnOnce(StoppedNode, &mut Recovery, &BTreeSet<u8>) -> Result<()>,
+    ) -> Result<()> {
+        let (FileArguments { file, node }, absent_indexes) =
+            (self.files, BTreeSet::from_iter(self.absent_indexes));
+        let mut recovery = read_json(&file)?;
+        sign(node.open_node()?, &mut recovery, &absent_indexes)
+            .with_context(|| format!("cannot sign {}", file.display()))?;
+        write_json(&file, &recovery)?;
         let signers = recovery.list_signers();
-        let missing_indexes = &recovery.survivors - &signers;
+        let missing_indexes = &(&recovery.survivors - &absent_indexes) - &signers;
         let next_step = match SETTLEMENT_QUORUM.saturating_sub(signers.len()) {
-            _ if !missing_indexes.is_empty() => format!("`recovery sign` on survivors {missing_indexes:?}"),
+            _ if !missing_indexes.is_empty() => {
+                format!("`recovery sign` on survivors {missing_indexes:?}, in that order")
+            }
             0 => "`recovery finish` on each survivor".to_owned(),
             key_count => format!("`recovery sign-offline` with the keys of {key_count} more lost nodes"),
         };
@@ -148,10 +162,9 @@ pub fn run_command(command: RecoveryCommand) -> Result<()> {
         }
         RecoveryCommand::Approve(arguments) => approve_recovery(&arguments),
         RecoveryCommand::Sign(arguments) => arguments.add_signatures(StoppedNode::sign_as_survivor),
-        RecoveryCommand::SignOffline { arguments, absent_indexes, is_loss_accepted } => {
-            let absent_indexes = absent_indexes.into_iter().collect();
-            arguments.add_signatures(|node, recovery| {
-                node.sign_offline(recovery, &absent_indexes, is_loss_accepted)
+        RecoveryCommand::SignOffline { arguments, is_loss_accepted } => {
+            arguments.add_signatures(|node, recovery, absent_indexes| {
+                node.sign_offline(recovery, absent_indexes, is_loss_accepted)
             })
         }
         RecoveryCommand::Finish(FileArguments { file, node }) => {

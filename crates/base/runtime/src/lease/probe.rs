@@ -1,10 +1,22 @@
-//! Shows whether this machine reaches the settlement nodes, without taking the lease.
+//! Requests to the settlement nodes on new connections, which leave the lease to its holder.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
 use vireo_crypto::{Secret, SigningKey};
-use vireo_protocol::{limits::SETTLEMENT_QUORUM, wire::Envelope};
+use vireo_protocol::{
+    Configuration, Receipt,
+    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    rpc::{LedgerRequest, LedgerResponse},
+    wire::Envelope,
+};
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
 use super::{LeaseRequest, derive_token};
@@ -15,11 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 impl NodeConfig {
     /// Returns how many settlement nodes answer on new connections within 2 s, up to a quorum.
     pub async fn count_responding_settlement_nodes(&self, secret: &Secret) -> anyhow::Result<usize> {
-        let (configuration, addresses) = (self.load_configuration()?, self.load_addresses()?.rpc);
-        let signing_key = SigningKey::generate(&mut rand::rng());
-        let (endpoint, mut events) =
-            Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
-        endpoint.add_changed_peers(&configuration);
+        let configuration = self.load_configuration()?;
+        let (endpoint, mut events) = self.start_probe(&configuration).await?;
         for node in configuration.settlement_nodes {
             endpoint.send(Envelope::new(node, &LeaseRequest::create_query(derive_token(secret, &node))));
         }
@@ -32,5 +41,40 @@ impl NodeConfig {
             }
         }
         Ok(responding_nodes.len())
+    }
+
+    /// Returns each settlement node's unverified answer to a request for the changes after `configuration`, within 2 s.
+    pub async fn fetch_changes(
+        &self,
+        configuration: &Configuration,
+    ) -> anyhow::Result<Vec<Vec<Arc<Receipt>>>> {
+        let (endpoint, mut events) = self.start_probe(configuration).await?;
+        let request = LedgerRequest::GetChanges { change_count: configuration.get_change_count() };
+        configuration
+            .settlement_nodes
+            .into_iter()
+            .for_each(|node| endpoint.send(Envelope::new(node, &request)));
+        let (mut responses, deadline) = (HashMap::new(), Instant::now() + PROBE_TIMEOUT);
+        while responses.len() < SETTLEMENT_NODE_COUNT
+            && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
+        {
+            if let TransportEvent::Message(envelope) = event
+                && let Ok(LedgerResponse::Changes { receipts, .. }) = envelope.decode()
+            {
+                responses.insert(envelope.peer, receipts);
+            }
+        }
+        Ok(responses.into_values().collect())
+    }
+
+    async fn start_probe(
+        &self,
+        configuration: &Configuration,
+    ) -> anyhow::Result<(Endpoint, mpsc::Receiver<TransportEvent>)> {
+        let (addresses, signing_key) = (self.load_addresses()?.rpc, SigningKey::generate(&mut rand::rng()));
+        let (endpoint, events) =
+            Endpoint::start(EndpointConfig { addresses, ..EndpointConfig::new(signing_key) }).await?;
+        endpoint.add_changed_peers(configuration);
+        Ok((endpoint, events))
     }
 }

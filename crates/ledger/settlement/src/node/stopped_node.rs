@@ -149,7 +149,7 @@ impl StoppedNode {
     }
 
     /// Executes the recovery's block on a survivor, which cannot be undone, and signs the headers.
-    pub fn sign_as_survivor(mut self, recovery: &mut Recovery) -> Result<()> {
+    pub fn sign_as_survivor(mut self, recovery: &mut Recovery, absent_indexes: &BTreeSet<u8>) -> Result<()> {
         let mut store = self.open_store()?;
         recovery.verify_approved(&mut self.configuration)?;
         let (index, network_id) = (self.find_index()?, *self.configuration.get_network_id());
@@ -163,7 +163,11 @@ impl StoppedNode {
             !self.has_lost_votes()? || recovery.permits_restored_nodes(),
             "the disk of node {index} has been restored since its seal, so the node is no survivor"
         );
-        let (executed, proofs) = (store.store.get_executed_header(), recovery.create_block());
+        let executed = store.store.get_executed_header();
+        if recovery.discard_absent_signers(absent_indexes) {
+            recovery.nonce = self.choose_nonce(recovery, &executed)?;
+        }
+        let proofs = recovery.create_block();
         let block_digest = proofs.as_ref().map(|proofs| proofs.block.compute_digest(&network_id));
         let has_executed_block = Some(executed.block_digest) == block_digest;
         ensure!(
@@ -182,12 +186,26 @@ impl StoppedNode {
         let mut headers = read_headers(&store, recovery.first_height)?;
         if let Some(proofs) = proofs {
             if !has_executed_block {
+                recovery.check_signing_order(index, absent_indexes)?;
                 headers.push(self.execute_block(&mut store.store, proofs)?);
             }
             // The next epoch builds on a header that this disk is the first to hold, so the node has no vote in it.
             self.vote_proof.establish(recovery.parent.epoch)?;
         }
         recovery.sign_headers(&headers, index, &self.signing_key)
+    }
+
+    /// Returns the nonce of the block that this node has already executed, or else a new one.
+    fn choose_nonce(&self, recovery: &Recovery, executed: &Header) -> Result<u32> {
+        if *executed == recovery.parent {
+            let is_loss_accepted =
+                recovery.change.as_ref().is_some_and(|signed| signed.change.accepts_loss());
+            return Ok(if is_loss_accepted { rand::random() } else { 0 });
+        }
+        let (network_id, (_, blocks, _)) =
+            (self.configuration.get_network_id(), BlockLog::open(&self.data_directory)?);
+        let block = blocks.iter().find(|block| block.compute_digest(network_id) == executed.block_digest);
+        Ok(block.and_then(|block| block.view.try_into().ok()).unwrap_or(recovery.nonce))
     }
 
     /// Logs the block's proofs first, as for any block, so that an audit can execute it again.

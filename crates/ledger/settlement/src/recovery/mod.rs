@@ -4,6 +4,9 @@
 //! that change as the next block. A store never executes two blocks at one height, or any after an epoch's last, so once
 //! six correct survivors have done so, the other ten keys can certify nothing else. Only then do the lost nodes' keys
 //! sign, which completes the certificates.
+//!
+//! The block also holds what no operator has signed: the list of approvals, and a nonce. The survivors therefore sign in the
+//! order of their indexes, and each executes only the block that all earlier ones have signed.
 
 mod seal;
 #[cfg(test)]
@@ -39,7 +42,7 @@ struct SignedHeader {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recovery {
-    version: FormatVersion<1>,
+    version: FormatVersion<2, 1>,
     network_id: NetworkId,
     /// The indexes of the sealed nodes.
     pub survivors: BTreeSet<u8>,
@@ -50,6 +53,10 @@ pub struct Recovery {
     /// `None` if `parent` follows an uncertified change, whose receipt the next change needs. This file then only
     /// certifies that one.
     pub change: Option<SignedChange>,
+    /// The block's view, which gives each recovery from the same backups its own history id. The first survivor draws it
+    /// if the change accepts a loss. Version 1 has none.
+    #[serde(default)]
+    pub(crate) nonce: u32,
     /// Without a change, only these show that each survivor was sealed at `parent`.
     seals: Vec<Seal>,
     /// From `first_height` on. It is empty until a survivor has signed.
@@ -172,6 +179,7 @@ impl Recovery {
             first_height: certified_height.saturating_add(1),
             parent,
             change,
+            nonce: 0,
             seals: seals.iter().map(Seal::copy_without_changes).collect(),
             headers: Vec::new(),
             changes: configuration.list_receipts_after(0).map(ChangeReceipt).collect(),
@@ -307,7 +315,7 @@ impl Recovery {
     pub(crate) fn create_block(&self) -> Option<BlockProofs> {
         let encoded = EncodedSubmission::new(&Submission::Change(Box::new(self.change.clone()?)));
         let block = Block {
-            view: 0,
+            view: self.nonce.into(),
             parent: self.parent.block_digest,
             height: self.parent.height.saturating_add(1),
             wall_time_ms: self.parent.wall_time_ms.saturating_add(1),
@@ -318,9 +326,31 @@ impl Recovery {
     }
 
     pub(crate) fn permits_restored_nodes(&self) -> bool {
-        self.change.as_ref().is_none_or(|signed| {
-            matches!(&signed.change.action, ChangeAction::RecoverCommittee(action) if action.is_loss_accepted)
-        })
+        self.change.as_ref().is_none_or(|signed| signed.change.accepts_loss())
+    }
+
+    /// Discards the headers if only `absent_indexes` vouch for them. Returns whether the next signer is the first.
+    pub(crate) fn discard_absent_signers(&mut self, absent_indexes: &BTreeSet<u8>) -> bool {
+        if self.list_signers().is_subset(absent_indexes) {
+            self.headers.clear();
+        }
+        self.headers.is_empty()
+    }
+
+    /// Checks that node `index`, whose ledger ends at the parent, may execute the block.
+    pub(crate) fn check_signing_order(&self, index: u8, absent_indexes: &BTreeSet<u8>) -> Result<()> {
+        let signers = self.list_signers();
+        ensure!(
+            !signers.contains(&index),
+            "node {index} has signed this file, and has been restored since; a further recovery begins with `recovery seal`"
+        );
+        let earlier_indexes = BTreeSet::from_iter(self.survivors.range(..index).copied());
+        let missing_indexes = &(&earlier_indexes - absent_indexes) - &signers;
+        ensure!(
+            missing_indexes.is_empty(),
+            "survivors {missing_indexes:?} must sign before node {index}; pass --absent for one that cannot or will not"
+        );
+        Ok(())
     }
 
     pub(crate) fn list_headers(&self) -> Vec<Header> {

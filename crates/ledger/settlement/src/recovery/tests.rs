@@ -6,10 +6,12 @@ use tempfile::TempDir;
 use vireo_crypto::{Digest, ProofScheme};
 use vireo_ledger_rules::{BlockInput, verify_submissions};
 use vireo_protocol::{
-    GENESIS_VERSION, GenesisSpec, HistoryId, Lineage, Operators,
+    GENESIS_VERSION, GenesisSpec, Lineage, Operators, PositionError,
     rpc::{InvalidReason, SubmitStatus},
 };
-use vireo_runtime::{CHANGES_FILE, NodeConfig, Role, write_changes, write_json, write_key_file};
+use vireo_runtime::{
+    CHANGES_FILE, NodeConfig, Role, encode_json, read_changes, write_changes, write_json, write_key_file,
+};
 use vireo_store::Store;
 
 use super::*;
@@ -101,7 +103,7 @@ impl Committee {
     }
 
     fn sign_as_survivors(&self, recovery: &mut Recovery, mut indexes: Range<usize>) -> Result<()> {
-        indexes.try_for_each(|index| self.open_node(index).sign_as_survivor(recovery))
+        indexes.try_for_each(|index| self.open_node(index).sign_as_survivor(recovery, &BTreeSet::new()))
     }
 
     fn sign_offline(
@@ -297,27 +299,58 @@ fn refuse_a_recovery_of_a_quorum_of_intact_nodes() {
     committee.propose_recovery(0..11, true).unwrap();
 }
 
-/// Recovers 16 restored nodes, whose ledgers are equal in every call. Returns their last header and the new history's id.
-fn recover_from_backups() -> (Header, HistoryId) {
+/// Returns 16 restored and sealed nodes, whose ledgers are equal in every call, and their approved recovery.
+fn restore_backups() -> (Committee, Recovery) {
     let committee = Committee::new(0..SETTLEMENT_NODE_COUNT);
     for index in 0..SETTLEMENT_NODE_COUNT {
         Marker::for_lost_votes(&committee.create_config(index).data_directory).create().unwrap();
     }
     let mut recovery = committee.propose_recovery(0..SETTLEMENT_NODE_COUNT, true).unwrap();
     recovery.approve(&committee.genesis, &create_node_key(OPERATOR_INDEX)).unwrap();
-    committee.sign_as_survivors(&mut recovery, 0..SETTLEMENT_NODE_COUNT).unwrap();
-    let configuration = committee.open_node(0).finish_recovery(&recovery).unwrap();
-    (recovery.parent, Lineage::new(&configuration).current)
+    (committee, recovery)
+}
+
+fn complete_recovery(committee: &Committee, recovery: &mut Recovery) -> Arc<Configuration> {
+    committee.sign_as_survivors(recovery, 0..SETTLEMENT_NODE_COUNT).unwrap();
+    committee.open_node(0).finish_recovery(recovery).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "both recoveries have the same history id")]
 fn start_another_history_in_a_second_recovery_from_the_same_backups() {
-    let ((first_parent, first_id), (second_parent, second_id)) =
-        (recover_from_backups(), recover_from_backups());
-    assert_eq!(first_parent, second_parent);
+    let ((first_committee, mut first), (second_committee, mut second)) =
+        (restore_backups(), restore_backups());
+    assert_eq!(encode_json(&first), encode_json(&second));
+
+    let first_history = complete_recovery(&first_committee, &mut first);
+    assert_refusal(second_committee.sign_as_survivors(&mut first, 0..1), "has been restored since");
+    let second_history = complete_recovery(&second_committee, &mut second);
+
+    let first_id = Lineage::new(&first_history).current;
     assert_ne!(first_id, Lineage::new(&create_genesis()).current);
-    assert_ne!(first_id, second_id, "both recoveries have the same history id");
+    assert_eq!(
+        Lineage::new(&second_history).find_shared_height(Some(first_id)),
+        Err(PositionError::UnknownHistory)
+    );
+    let receipts = Vec::from_iter(second_history.list_receipts_after(0));
+    assert!(first_history.check_recoveries(&receipts, &mut create_rng()).is_err());
+    assert_eq!(second_history.check_recoveries(&receipts, &mut create_rng()), Ok(()));
+    let first_file = first_committee.create_config(0).get_changes_file();
+    assert_refusal(read_changes(&first_file, &mut second_history.clone()).map_err(Into::into), "ledger_fork");
+}
+
+#[test]
+fn keep_the_nonce_when_the_signers_repeat_their_step_with_the_approved_file() {
+    let (committee, mut recovery) = restore_backups();
+    let (mut lost_copy, mut without_first) = (recovery.clone(), recovery.clone());
+    committee.sign_as_survivors(&mut lost_copy, 0..3).unwrap();
+
+    committee.open_node(1).sign_as_survivor(&mut without_first, &[0].into()).unwrap();
+    complete_recovery(&committee, &mut recovery);
+
+    assert_eq!(
+        [recovery.list_headers(), without_first.list_headers()],
+        [(); 2].map(|()| lost_copy.list_headers())
+    );
 }
 
 /// Returns six survivors and a recovery that two of three operators have approved. The first survivor has signed it.
@@ -339,6 +372,12 @@ fn alter_approvals(recovery: &Recovery, alter: impl FnOnce(&mut SignedChange)) -
     altered
 }
 
+fn replace_last_approval(signed: &mut SignedChange) {
+    signed.signatures.pop();
+    signed.add_signature(&create_node_key(OPERATOR_INDEX + 2));
+    signed.signatures.sort_by_key(|signature| signature.operator);
+}
+
 #[test]
 fn execute_no_recovery_with_reordered_or_additional_approvals() {
     let (committee, mut recovery) = start_recovery_of_three_operators();
@@ -356,16 +395,28 @@ fn execute_no_recovery_with_reordered_or_additional_approvals() {
 }
 
 #[test]
-#[should_panic(expected = "which is another recovery")]
 fn join_survivors_after_a_lying_operator_has_replaced_an_approval() {
     let (committee, mut recovery) = start_recovery_of_three_operators();
-    let mut altered = alter_approvals(&recovery, |signed| {
-        signed.signatures.pop();
-        signed.add_signature(&create_node_key(OPERATOR_INDEX + 2));
-        signed.signatures.sort_by_key(|signature| signature.operator);
-    });
-    drop(committee.sign_as_survivors(&mut altered, 1..2));
+    let mut altered = alter_approvals(&recovery, replace_last_approval);
+    assert_refusal(committee.sign_as_survivors(&mut altered, 1..2), "survivors {0} must sign before node 1");
     committee.sign_as_survivors(&mut recovery, 1..6).unwrap();
+}
+
+#[test]
+fn join_survivors_after_the_first_has_signed_a_false_header_and_is_declared_absent() {
+    let committee = Committee::new(0..7);
+    let mut recovery = committee.approve_recovery(0..7);
+    committee.sign_as_survivors(&mut recovery, 0..1).unwrap();
+    let mut headers = recovery.list_headers();
+    headers[2].state_root = Digest([1; 32]);
+    recovery.headers.clear();
+    recovery.sign_headers(&headers, 0, &create_node_key(0)).unwrap();
+    assert_refusal(committee.sign_as_survivors(&mut recovery, 1..2), "one side is faulty");
+
+    (1..7).for_each(|index| committee.open_node(index).sign_as_survivor(&mut recovery, &[0].into()).unwrap());
+    committee.sign_offline(&mut recovery, 7..12, &[0]).unwrap();
+
+    assert_eq!(committee.open_node(1).finish_recovery(&recovery).unwrap().get_current_epoch().number, 1);
 }
 
 /// Without the change, no operator's signature covers `survivors`.

@@ -136,7 +136,9 @@ fn record_six_to_sixteen_lost_disks_after_a_recovery_that_five_nodes_have_not_jo
     let mut recovery =
         Recovery::propose(&mut network.configuration.clone(), &seals, Vec::new(), true).unwrap();
     recovery.approve(&network.configuration, &create_node_key(OPERATOR_INDEX)).unwrap();
-    ALL_NODES.for_each(|index| open_node(&network, index).sign_as_survivor(&mut recovery).unwrap());
+    ALL_NODES.for_each(|index| {
+        open_node(&network, index).sign_as_survivor(&mut recovery, &BTreeSet::new()).unwrap()
+    });
     assert_eq!(recovery.list_signers(), BTreeSet::from_iter(0..16));
     for index in ALL_NODES {
         network.configuration = open_node(&network, index).finish_recovery(&recovery).unwrap();

@@ -4,6 +4,7 @@
 //! from those logs, and opens the gateway's ports until that session ends. See `journal/replication.md`.
 
 mod held_header;
+mod history_check;
 mod members;
 mod session;
 mod storage;
@@ -25,7 +26,11 @@ use vireo_runtime::{
 };
 
 pub use self::storage::create_storage_config;
-use self::{members::MembersSource, uplink::LedgerUplink};
+use self::{
+    history_check::{StoredHistory, wait_for_discarded_history},
+    members::MembersSource,
+    uplink::LedgerUplink,
+};
 use crate::{front_end::FrontEnd, venue_lists::StandbyVenues};
 
 const STANDBY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -56,6 +61,7 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
     serve_front_end: impl Fn(FrontEnd) -> F,
 ) -> anyhow::Result<()> {
     let replica = Replica::start(config)?;
+    StoredHistory::read(config, replica.initial_configuration.clone())?.check_header()?;
     let storage = Storage::start(replica.create_storage_config(start_mode)?)?;
     let (get_status, standby_problem) = (storage.create_status_reader(), replica.standby_problem.clone());
     replica.process.monitor.serve_replica_status(move || {
@@ -72,11 +78,12 @@ pub fn run_gateway_node<F: Future<Output = anyhow::Result<()>> + Send + 'static>
             tokio::select! {
                 biased;
                 () = &mut termination => None,
-                result = storage.wait_for_session() => Some(result),
+                result = storage.wait_for_session() => Some(result.context("the storage has failed")),
+                error = wait_for_discarded_history(config, &replica.initial_configuration) => Some(Err(error)),
                 never = replica.maintain_standby() => match never {},
             }
         });
-        let Some(session) = next_session.transpose().context("the storage has failed")? else { break };
+        let Some(session) = next_session.transpose()? else { break };
         let wait_for_stop = async {
             tokio::select! {
                 () = &mut termination => is_terminated = true,

@@ -219,14 +219,14 @@ async fn check_history(caller: &Caller, cursor: &Cursor, history: Option<History
         if cursor.ledger_sequence > head.event_count
             || find_last_receipt_height(caller, cursor.ledger_sequence).await? > Some(shared_height)
         {
-            return Err(PositionError::Discarded { shared_height }.into());
+            return Err(PositionError::above_height(shared_height, history).into());
         }
         // The gateway gives each new failure a higher tag than any that it has.
         let Some(tag) = cursor.failure_tag else { return Ok(()) };
         let failures = caller.client.list_failures(caller.get_member(), tag.checked_sub(1)).await?;
         match failures.first() {
             Some(order) if order.tag == tag => Ok(()),
-            _ => Err(PositionError::Discarded { shared_height }.into()),
+            _ => Err(PositionError::above_height(shared_height, history).into()),
         }
     };
     caller.read_history(&caller.identity.member, check_events).await

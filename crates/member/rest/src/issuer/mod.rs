@@ -87,7 +87,7 @@ impl IssuerService {
             self.client.get_supply(shared_height).await?;
             let movements = self.client.list_movements(previous_index, 1, MovementFilter::All).await?;
             if movements.first().is_none_or(|movement| movement.height > shared_height) {
-                return Err(PositionError::Discarded { shared_height }.into());
+                return Err(PositionError::above_height(shared_height, history.flatten()).into());
             }
         }
         Ok(index)
