@@ -3,6 +3,7 @@
 //! ```text
 //! request ─▶ Uncovered ─▶ Queued ─▶ Granted ─▶ Certified ─▶ ended by the ledger's event, or by `release`
 //!                └───────────┴─▶ Insufficient
+//! Queued, Granted ──the same, after `retain_commitment`──▶ Suspended ──request──▶ Queued
 //! ```
 //!
 //! A request joins the queues of its assets only once the holding covers it beside those that have joined before.
@@ -10,6 +11,7 @@
 //! No note has two holders, and every granted note is on the ledger.
 
 mod overtaking;
+mod suspension;
 
 use std::{collections::BTreeSet, hash::Hash};
 
@@ -74,6 +76,8 @@ pub enum RequestState {
     Granted,
     /// It is granted, and [`Allocator::record_certificate`] was called.
     Certified,
+    /// It has no notes and waits for none, but its amounts still count as committed.
+    Suspended,
 }
 
 /// A request's state in one asset.
@@ -95,11 +99,15 @@ enum RequestKind {
 }
 
 struct Request {
-    /// The order of arrival while the request is uncovered, and then the order in the queues.
+    /// The order of arrival. An award gets a new one with its commitment.
     ticket: Ticket,
+    /// The order in the queues, or 0 until it has joined them.
+    queue_ticket: Ticket,
     state: RequestState,
     parts: Vec<Part>,
     kind: RequestKind,
+    /// See [`Allocator::retain_commitment`].
+    is_retained: bool,
 }
 
 impl Request {
@@ -155,8 +163,10 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         holders.dedup();
         for holder in holders {
             // A request that had notes of only some of its assets starts again.
-            if let Some(request) = self.remove_request(holder).filter(|request| !request.has_inputs()) {
-                self.insert_request(holder, request.parts.iter().map(|part| part.need), request.kind);
+            if self.get_state(holder) == Some(RequestState::Queued) {
+                self.requeue_request(holder);
+            } else {
+                self.release_notes(holder);
             }
         }
     }
@@ -206,8 +216,8 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// Is [`Allocator::request`] for an award, whose order has other quotes if it is insufficient.
     ///
     /// While it is uncovered and an earlier request remains, it takes later proceeds only if it is small beside them.
-    /// It is also insufficient once trades have spent what it needs of the holding at its arrival, and other awards have
-    /// the later proceeds. Awards that outrun their proceeds would otherwise queue without bound.
+    /// Behind another uncovered award, it is also insufficient once trades have spent what it needs of the holding at its
+    /// arrival, and other awards have the later proceeds. Awards that outrun their proceeds would otherwise queue without bound.
     pub fn request_for_award(&mut self, holder: H, needs: &[Need]) -> Result<(), InsufficientFunds> {
         self.start_request(holder, needs, RequestKind::Award)
     }
@@ -223,12 +233,16 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         needs: &[Need],
         kind: RequestKind,
     ) -> Result<(), InsufficientFunds> {
-        self.remove_request(holder);
+        let retained_ticket = self.remove_request(holder).and_then(|request| request.get_retained_ticket());
         // An authorization needs an input of each asset that it delivers, even for an amount of zero.
         if needs.iter().any(|need| self.get_uncertified_total(&need.asset) < need.minimum.max(1).into()) {
             return Err(InsufficientFunds);
         }
-        self.insert_request(holder, needs.iter().copied(), kind);
+        let ticket = retained_ticket.unwrap_or_else(|| self.take_ticket());
+        self.insert_request(holder, ticket, needs, kind);
+        if retained_ticket.is_some() {
+            self.enqueue_request(holder);
+        }
         Ok(())
     }
 
@@ -237,7 +251,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// Returns false, and leaves `holder` with nothing, unless `inputs` are unspent, free, only of the assets of
     /// `needs`, and cover them. A need with an amount of 0 requires only some input of its asset.
     pub fn restore_reservation(&mut self, holder: H, needs: &[Need], inputs: &[GroupId]) -> bool {
-        self.release(holder);
+        self.remove_request(holder);
         let find_part = |need: &Need| {
             let pool = self.pools.get(&need.asset)?;
             let inputs: Vec<_> = inputs.iter().copied().filter(|group| pool.notes.is_free(group)).collect();
@@ -248,9 +262,11 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         let Some(parts) = needs.iter().map(find_part).collect() else { return false };
         let request = Request {
             ticket: self.take_ticket(),
+            queue_ticket: 0,
             state: RequestState::Granted,
             parts,
             kind: RequestKind::Ordinary,
+            is_retained: false,
         };
         if request.list_inputs().len() != inputs.len() {
             return false;
@@ -264,11 +280,14 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         true
     }
 
-    /// Returns `None` if `holder` has no request, as after the ledger has spent one of its notes.
+    /// Returns `None` if `holder` has no request or a suspended one, as after the ledger has spent one of its notes.
     ///
     /// A new request is [`RequestState::Uncovered`] until the next [`Allocator::advance`].
     pub fn get_state(&self, holder: H) -> Option<RequestState> {
-        self.requests.get(&holder).map(|request| request.state)
+        self.requests
+            .get(&holder)
+            .map(|request| request.state)
+            .filter(|state| *state != RequestState::Suspended)
     }
 
     /// Returns the notes of `holder`, if it is granted or certified. They are all unspent.
@@ -309,9 +328,9 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         holders.filter(|holder| self.get_state(*holder) == Some(RequestState::Granted))
     }
 
-    /// Ends the request or the reservation of `holder`, and its debit, if it has one.
+    /// Ends the request or the reservation of `holder`, and its debit, if it has one. A retained commitment stays.
     pub fn release(&mut self, holder: H) {
-        self.remove_request(holder);
+        self.release_notes(holder);
         if let Some(need) = self.debits.remove(&holder) {
             self.pools.entry(need.asset).or_default().debit_total -= u128::from(need.amount);
         }
@@ -353,16 +372,16 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         self.pools.entry(asset).or_default()
     }
 
-    fn insert_request(&mut self, holder: H, needs: impl Iterator<Item = Need>, kind: RequestKind) {
-        let ticket = self.take_ticket();
-        let create_part = |need: Need| {
+    fn insert_request(&mut self, holder: H, ticket: Ticket, needs: &[Need], kind: RequestKind) {
+        let create_part = |&need: &Need| {
             let (pool, minimum) = (self.update_pool(need.asset), need.minimum.max(1));
             pool.uncovered_holders.insert(ticket, holder);
             let need = Need { minimum, amount: need.amount.max(minimum), ..need };
             Part { need, credited_total: pool.get_credited_total(), committed_amount: 0, inputs: Vec::new() }
         };
-        let parts = needs.map(create_part).collect();
-        self.requests.insert(holder, Request { ticket, state: RequestState::Uncovered, parts, kind });
+        let (parts, state) = (needs.iter().map(create_part).collect(), RequestState::Uncovered);
+        self.requests
+            .insert(holder, Request { ticket, queue_ticket: 0, state, parts, kind, is_retained: false });
     }
 
     fn remove_request(&mut self, holder: H) -> Option<Request> {
@@ -370,6 +389,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
         let request = self.requests.remove(&holder)?;
         for part in &request.parts {
             let pool = self.update_pool(part.need.asset);
+            pool.remove_waiter(request.queue_ticket);
             pool.remove_request(request.ticket, part.committed_amount, request.is_award());
             pool.notes.release(&part.inputs);
         }
@@ -392,13 +412,16 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
 
     /// Queues or ends the uncovered requests for `asset` that can be, oldest first.
     fn admit_requests(&mut self, asset: AssetId, allocations: &mut Vec<Allocation<H>>) {
+        let mut has_waiting_award = false;
         for holder in self.pools.entry(asset).or_default().take_unchecked_holders() {
             let Request { ticket, parts, kind, .. } = &self.requests[&holder];
-            let proceeds_multiple = if *kind == RequestKind::Award { AWARD_PROCEEDS_MULTIPLE } else { 0 };
+            let is_award = *kind == RequestKind::Award;
+            let proceeds_multiple = if is_award { AWARD_PROCEEDS_MULTIPLE } else { 0 };
             let list_parts = || parts.iter().map(|part| (part, &self.pools[&part.need.asset]));
             let is_insufficient = list_parts().any(|(Part { need, credited_total, .. }, pool)| {
+                let is_backlogged = is_award && has_waiting_award && need.asset == asset;
                 pool.get_uncertified_total() < need.minimum.into()
-                    || (*kind == RequestKind::Award && pool.is_sold_out(need.minimum, *credited_total))
+                    || (is_backlogged && pool.is_sold_out(need.minimum, *credited_total))
             });
             let is_admitted = list_parts().all(|(Part { need, credited_total, .. }, pool)| {
                 let later_proceeds = pool.get_credited_total() - credited_total;
@@ -407,24 +430,46 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                 pool.is_covered(need, margin) || !pool.has_commitment_before(*ticket)
             });
             if is_insufficient {
-                self.release(holder);
-                allocations.push(Allocation::Insufficient { holder });
+                allocations.push(self.refuse_request(holder));
             } else if is_admitted {
                 self.enqueue_request(holder);
+            } else {
+                has_waiting_award |= is_award;
             }
         }
     }
 
+    fn refuse_request(&mut self, holder: H) -> Allocation<H> {
+        self.drop_commitment(holder);
+        self.release(holder);
+        Allocation::Insufficient { holder }
+    }
+
     fn enqueue_request(&mut self, holder: H) {
-        let ticket = self.take_ticket();
+        let award_ticket = self.take_ticket();
         let request = self.requests.get_mut(&holder).expect("an uncovered holder has a request");
-        let (asset_count, is_award) = (request.parts.len(), request.is_award());
+        let (arrival_ticket, is_award) = (request.ticket, request.is_award());
+        if is_award {
+            // Uncovered awards would otherwise be queued one at a time, each after the trade of the previous one.
+            request.ticket = award_ticket;
+        }
         for Part { need, committed_amount, .. } in &mut request.parts {
+            let pool = self.pools.entry(need.asset).or_default();
+            pool.uncovered_holders.remove(&arrival_ticket);
+            *committed_amount = pool.compute_commitment(need);
+            pool.add_commitment(request.ticket, holder, *committed_amount, is_award);
+        }
+        self.add_waiters(holder);
+    }
+
+    /// Puts the committed request of `holder`, which has no notes, at the end of the queues of its assets.
+    fn add_waiters(&mut self, holder: H) {
+        let ticket = self.take_ticket();
+        let request = self.requests.get_mut(&holder).expect("a committed holder has a request");
+        let asset_count = request.parts.len();
+        for Part { need, .. } in &request.parts {
             self.changed_assets.insert(need.asset);
             let pool = self.pools.entry(need.asset).or_default();
-            pool.uncovered_holders.remove(&request.ticket);
-            *committed_amount = pool.compute_commitment(need);
-            pool.add_commitment(ticket, holder, *committed_amount, is_award);
             let waiter = Waiter {
                 holder,
                 minimum: need.minimum,
@@ -434,7 +479,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
             };
             pool.add_waiter(ticket, waiter);
         }
-        (request.ticket, request.state) = (ticket, RequestState::Queued);
+        (request.queue_ticket, request.state) = (ticket, RequestState::Queued);
     }
 
     fn apply_outcome(&mut self, asset: AssetId, outcome: PoolOutcome<H>) -> Option<Allocation<H>> {
@@ -447,10 +492,7 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                     Allocation::Granted { holder, inputs: request.list_inputs() }
                 })
             }
-            PoolOutcome::Insufficient(holder) => {
-                self.release(holder);
-                Some(Allocation::Insufficient { holder })
-            }
+            PoolOutcome::Insufficient(holder) => Some(self.refuse_request(holder)),
             PoolOutcome::Split { index, inputs, amounts } => {
                 Some(Allocation::Split { id: SplitId { asset, index }, asset, inputs, amounts })
             }

@@ -144,7 +144,8 @@ fn leave_later_proceeds_to_small_awards_while_a_large_one_is_uncovered() {
     let outcomes = account.replace_notes(ASSET, &[], &[10, 10, 780]);
 
     assert_eq!(outcomes[..2], [Granted(3, vec![1]), Granted(4, vec![2])]);
-    assert_eq!(account.certify_holder(1), [Insufficient(2)]);
+    assert_eq!(account.certify_holder(1), []);
+    assert_eq!(account.certify_holder(3), [Insufficient(2)]);
 }
 
 #[test]
@@ -241,6 +242,58 @@ fn let_no_later_request_overtake_an_uncovered_one_after_the_earlier_holders_have
 }
 
 #[test]
+fn keep_a_retained_commitment_from_a_later_request_until_it_is_dropped() {
+    for is_note_spent in [false, true] {
+        let mut account = Account::new(&[100]);
+        account.request_amount(1, 60);
+        account.allocator.retain_commitment(1);
+        account.request_amount(2, 80);
+
+        let outcomes = if is_note_spent {
+            account.replace_notes(ASSET, &[0], &[100])
+        } else {
+            account.release_holder(1)
+        };
+
+        assert_eq!((outcomes, account.allocator.get_state(1)), (vec![], None));
+        let inputs = vec![is_note_spent.into()];
+        assert_eq!(account.request_amount(1, 60), [Granted(1, inputs.clone())]);
+        assert_eq!(account.allocator.get_state(2), Some(RequestState::Uncovered));
+        account.allocator.retain_commitment(1);
+        assert_eq!(account.release_holder(1), []);
+        account.allocator.drop_commitment(1);
+        assert_eq!(account.advance(), [Granted(2, inputs)]);
+    }
+}
+
+#[test]
+fn keep_the_commitment_of_a_waiting_request_that_is_overtaken() {
+    let mut account = Account::new(&[100]);
+    for (holder, amount) in [(1, 10), (2, 60), (3, 80), (4, 1)] {
+        account.request_amount(holder, amount);
+    }
+
+    assert_eq!(account.allocator.overtake_holders(ASSET, &[4], |holder| *holder <= 2), [1]);
+
+    account.release_holder(1);
+    let states = [2, 3, 4].map(|holder| account.allocator.get_state(holder).unwrap());
+    assert_eq!(states, [RequestState::Queued, RequestState::Uncovered, RequestState::Granted]);
+}
+
+#[test]
+fn queue_no_uncovered_request_beside_an_earlier_one_that_has_waited_too() {
+    let mut account = Account::new(&[100]);
+    for (holder, amount) in [(1, 100), (2, 60), (3, 80)] {
+        account.request_amount(holder, amount);
+    }
+
+    assert_eq!(account.release_holder(1), [Granted(2, vec![0])]);
+
+    // Only a queued payment can make an order yield its notes.
+    assert_eq!(account.allocator.get_state(3), Some(RequestState::Uncovered));
+}
+
+#[test]
 fn grant_the_whole_holding_between_a_minimum_and_an_amount() {
     let mut account = Account::new(&[50, 45]);
     let needs = [Need { asset: ASSET, minimum: 90, amount: 110 }];
@@ -313,7 +366,6 @@ fn restore_only_free_notes_that_cover_the_needs() {
 }
 
 #[test]
-#[should_panic(expected = "an award has a shortfall although the holding covers it")]
 fn refuse_no_award_for_later_proceeds_that_another_award_holds() {
     let mut account = Account::new(&[100]);
     account.request_amount(1, 100);
@@ -326,4 +378,21 @@ fn refuse_no_award_for_later_proceeds_that_another_award_holds() {
 
     assert!(!outcomes.contains(&Insufficient(2)), "an award has a shortfall although the holding covers it");
     assert_eq!(account.release_holder(3), [Granted(2, vec![1])]);
+}
+
+#[test]
+#[should_panic(expected = "an award has a shortfall although the holding covers it")]
+fn refuse_no_covered_award_that_waits_behind_another() {
+    let mut account = Account::new(&[100]);
+    for (holder, amount) in [(1, 100), (2, 80), (3, 80)] {
+        account.allocator.request_for_award(holder, &[Need::new(ASSET, amount)]).unwrap();
+        account.advance();
+    }
+    account.replace_notes(ASSET, &[], &[90]);
+    account.allocator.request_for_award(4, &[Need::new(ASSET, 20)]).unwrap();
+    assert_eq!(account.advance(), [Granted(4, vec![1])]);
+
+    let outcomes = account.certify_holder(1);
+
+    assert!(!outcomes.contains(&Insufficient(3)), "an award has a shortfall although the holding covers it");
 }

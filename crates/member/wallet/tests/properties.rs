@@ -89,7 +89,11 @@ impl Model {
             let amount = 1 + (max_amount >> self.rng.random_range(0..10));
             Need { asset, minimum: amount - amount / 10 * self.rng.random_range(0..2), amount }
         };
-        let needs: Vec<_> = assets.iter().map(create_need).collect();
+        let needs = assets.iter().map(create_need).collect();
+        self.start_request(holder, needs);
+    }
+
+    fn start_request(&mut self, holder: u32, needs: Vec<Need>) {
         let request = match holder % 8 {
             0 if self.has_starved_awards => Allocator::request_exact_notes,
             0 | 2 | 4 | 6 => Allocator::request,
@@ -101,6 +105,9 @@ impl Model {
                 (need, self.outflows[&need.asset] + total - u128::from(need.minimum))
             };
             self.waiting_needs.insert(holder, needs.into_iter().map(add_bound).collect());
+            if self.has_starved_awards && holder.is_multiple_of(2) {
+                self.allocator.retain_commitment(holder);
+            }
         }
     }
 
@@ -133,6 +140,16 @@ impl Model {
                 self.apply_event(&[], proceeds.collect());
             }
             self.allocator.release(holder);
+            // An order that has yielded its notes asks for others.
+            if self.has_starved_awards
+                && holder.is_multiple_of(4)
+                && !is_certified
+                && self.rng.random_bool(0.5)
+            {
+                self.start_request(holder, needs);
+            } else {
+                self.allocator.drop_commitment(holder);
+            }
         }
         if self.has_starved_awards
             && let Some((&holder, needs)) = self.waiting_needs.iter().find(|(holder, _)| *holder % 16 == 1)

@@ -5,7 +5,7 @@ use vireo_protocol::Nullifier;
 
 use super::{Orders, order_state::Phase};
 use crate::{
-    accounts::AccountIndex,
+    accounts::{AccountIndex, Holder},
     api::{EventKind, FailedOrder, Failure},
     context::{Context, SyncAction},
     copies::FinalFailure,
@@ -23,6 +23,7 @@ impl Orders {
         let Some(order) = self.orders.get(&nullifier) else { return };
         let is_new = order.stored.failure.is_none();
         let is_revoked = failure == Failure::Cancelled || (is_new && failure == Failure::Expired);
+        context.accounts.update_allocator(order.account).drop_commitment(Holder::Order(nullifier));
         if is_new {
             context.log.append_change(LogRecord::OrderFailed(nullifier, failure));
         }

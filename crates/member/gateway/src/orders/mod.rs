@@ -241,7 +241,9 @@ impl Orders {
                 .iter()
                 .for_each(|path| context.venues.get_link(path.venue).remove_order(&attempt.digest));
         }
-        context.accounts.update_allocator(account).release(Holder::Order(*nullifier));
+        let allocator = context.accounts.update_allocator(account);
+        allocator.drop_commitment(Holder::Order(*nullifier));
+        allocator.release(Holder::Order(*nullifier));
         context.credit.release_reservation(account, &CreditHolder::Order(*nullifier));
         self.order_shares.remove_item(account);
         self.stop_times.remove(&(bounds.stop_ms, *nullifier));

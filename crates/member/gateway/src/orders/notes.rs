@@ -1,4 +1,4 @@
-//! Each order's one reservation of notes.
+//! Each order's one reservation of notes. Its funds stay committed until it ends, even while it has given up its notes.
 //!
 //! The log has an order's notes while an attempt may be live. It does not show which attempts a venue has closed, so a
 //! restart treats them as live, reserves the notes again, and revokes the attempts of failed orders.
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use vireo_market::timing::MAX_YIELD_DELAY_MS;
 use vireo_protocol::{AssetId, Nullifier, list_input_assets};
-use vireo_wallet::{Allocator, GroupId, Need};
+use vireo_wallet::{Allocator, GroupId, InsufficientFunds, Need};
 
 use super::{Orders, funding::compute_needs, order_state::Phase, terms::validate_hosted_order};
 use crate::{
@@ -57,10 +57,10 @@ impl Orders {
         self.update_order(context, nullifier, |progress, inputs| {
             progress.request_notes(inputs.conditions.now_ms)
         });
-        if request_notes(context.accounts.update_allocator(account), Holder::Order(nullifier), &needs)
-            .is_err()
-        {
-            self.fail_order(context, nullifier, Failure::Unfunded);
+        let (allocator, holder) = (context.accounts.update_allocator(account), Holder::Order(nullifier));
+        match request_notes(allocator, holder, &needs) {
+            Ok(()) => allocator.retain_commitment(holder),
+            Err(InsufficientFunds) => self.fail_order(context, nullifier, Failure::Unfunded),
         }
     }
 
@@ -142,13 +142,28 @@ impl Orders {
     /// Reserves the order's notes, unless it holds them. Returns false if one is not on the ledger, or is not free.
     pub(super) fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
         let (order, holder) = (&self.orders[&nullifier], Holder::Order(nullifier));
-        let (funds, inputs) = (context.accounts.update_funds(order.account), &order.progress.inputs);
-        funds.allocator.get_state(holder).is_some()
-            || funds.create_funding(inputs).is_some_and(|funding| {
-                let needs =
-                    list_input_assets(funding.get_inputs()).into_iter().map(|asset| Need::new(asset, 0));
-                funds.allocator.restore_reservation(holder, &Vec::from_iter(needs), inputs)
-            })
+        let (funds, inputs) = (context.accounts[order.account].get_funds(), &order.progress.inputs);
+        if funds.allocator.get_state(holder).is_some() {
+            return true;
+        }
+        let Some(funding) = funds.create_funding(inputs) else { return false };
+        // An order that has failed, or is about to, commits nothing.
+        let is_open = order.stored.failure.is_none();
+        let limits =
+            validate_hosted_order(context, order.account, &order.stored.order).ok().filter(|_| is_open);
+        let needs = limits
+            .map_or_else(Vec::new, |limits| compute_needs(&context.market, &order.stored.order, &limits));
+        let totals = list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals());
+        let held_needs = Vec::from_iter(totals.map(|(asset, total)| {
+            let amount = needs.iter().find(|need| need.asset == asset).map_or(0, |need| need.amount);
+            Need::new(asset, amount.min(total.get_amount().unwrap_or(u64::MAX)))
+        }));
+        let allocator = context.accounts.update_allocator(order.account);
+        let is_restored = allocator.restore_reservation(holder, &held_needs, inputs);
+        if is_open {
+            allocator.retain_commitment(holder);
+        }
+        is_restored
     }
 
     /// Returns whether the order's notes are enough for `needs`, or all that its account has.

@@ -27,15 +27,15 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
                 self.enqueue_request(holder);
             }
         }
-        let tickets = starved_holders.iter().filter_map(|holder| Some(self.requests.get(holder)?.ticket));
+        let tickets =
+            starved_holders.iter().filter_map(|holder| Some(self.requests.get(holder)?.queue_ticket));
         let Some(last_ticket) = tickets.max() else { return Vec::new() };
-        let waiters = Vec::from_iter(holders.extract_if(.., |holder| !self.requests[holder].has_inputs()));
+        let is_queued = |holder: &mut H| self.requests[holder].state == RequestState::Queued;
+        let mut waiters = Vec::from_iter(holders.extract_if(.., is_queued));
+        waiters.sort_by_key(|holder| self.requests[holder].queue_ticket);
         // All of them start again, so that they keep their order.
-        if waiters.first().is_some_and(|holder| self.requests[holder].ticket < last_ticket) {
-            for holder in waiters {
-                let request = self.remove_request(holder).expect("a committed holder has a request");
-                self.insert_request(holder, request.parts.iter().map(|part| part.need), request.kind);
-            }
+        if waiters.first().is_some_and(|holder| self.requests[holder].queue_ticket < last_ticket) {
+            waiters.into_iter().for_each(|holder| self.requeue_request(holder));
         }
         let pool = &self.pools[&asset];
         let is_blocked = pool.sum_waiting_amounts(last_ticket) > pool.notes.get_free_total();

@@ -54,7 +54,7 @@ pub(crate) struct NotePool<H> {
     pub uncovered_holders: BTreeMap<Ticket, H>,
     /// The keys of `uncovered_holders` below this were checked after the latest event, certificate and release.
     unchecked_ticket: Ticket,
-    /// The requests that are queued or hold notes.
+    /// The requests that are queued, suspended or hold notes.
     committed_holders: BTreeMap<Ticket, H>,
     committed_total: u128,
     /// The part of `committed_total` that is for awards.
@@ -186,13 +186,16 @@ impl<H: Copy> NotePool<H> {
         self.waiters.insert(ticket, waiter);
     }
 
+    pub fn remove_waiter(&mut self, ticket: Ticket) {
+        self.waiters.remove(&ticket);
+        self.split_waiters.remove(&ticket);
+    }
+
     pub fn remove_request(&mut self, ticket: Ticket, committed_amount: u64, is_award: bool) {
         self.uncovered_holders.remove(&ticket);
         if self.committed_holders.remove(&ticket).is_some() {
             self.unchecked_ticket = 0;
         }
-        self.waiters.remove(&ticket);
-        self.split_waiters.remove(&ticket);
         self.committed_total -= u128::from(committed_amount);
         self.awarded_total -= if is_award { committed_amount.into() } else { 0 };
         self.committed_amount_count -= u128::from(committed_amount > 0);

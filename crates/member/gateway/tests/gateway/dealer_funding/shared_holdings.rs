@@ -176,31 +176,71 @@ fn cancel_no_first_auction_for_a_transfer() {
     assert!(matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_))));
 }
 
+/// Starts a sale "a" of 6 million from one note during an outage of the venues, and runs `start_later_requests`.
+/// Checks that the sale settles after the outage.
+fn settle_sale_after_outage<T>(start_later_requests: impl FnOnce(&mut Fixture) -> T) -> (Fixture, T) {
+    let mut fixture = Fixture::new(7);
+    fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
+    fixture.deposit_notes(DEALERS[0], "USD", &[HOLDING]);
+    fixture.set_venues_paused(true);
+    start_sale(&mut fixture, CLIENT, "a", 6 * MILLION);
+    let result = start_later_requests(&mut fixture);
+    fixture.run_for(14_000);
+    fixture.set_venues_paused(false);
+
+    let state = fixture.wait_for_state("a", OrderStatus::is_final);
+
+    assert!(matches!(state, OrderState::Traded(_)), "a later request has taken the order's funds: {state:?}");
+    (fixture, result)
+}
+
 #[test]
-#[should_panic(expected = "a later transfer has taken the funds of the order")]
 fn keep_the_funds_of_an_order_that_has_yielded_its_notes_to_a_small_transfer() {
-    for has_small_transfer in [false, true] {
-        let mut fixture = Fixture::new(7);
-        fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
-        fixture.deposit_notes(DEALERS[0], "USD", &[HOLDING]);
-        fixture.set_venues_paused(true);
-        start_sale(&mut fixture, CLIENT, "a", 6 * MILLION);
-        let call_id = start_bond_transfer(&mut fixture, CLIENT, "large", 8 * MILLION);
+    let (mut fixture, [large_id, small_id]) = settle_sale_after_outage(|fixture| {
+        let large_id = start_bond_transfer(fixture, CLIENT, "large", 8 * MILLION);
         fixture.run_for(1_000);
-        if has_small_transfer {
-            start_bond_transfer(&mut fixture, CLIENT, "small", 1_000);
-        }
-        fixture.run_for(14_000);
-        fixture.set_venues_paused(false);
+        [large_id, start_bond_transfer(fixture, CLIENT, "small", 1_000)]
+    });
 
-        let state = fixture.wait_for_state("a", OrderStatus::is_final);
+    assert!(matches!(fixture.take_reply(small_id), Some(Ok(Reply::Receipt(_)))));
+    assert_eq!(fixture.wait_for_reply(large_id).unwrap_err().code, ErrorCode::InsufficientFunds);
+}
 
-        let is_unfunded = matches!(state, OrderState::Failed { failure: Failure::Unfunded, .. });
-        let is_transferred = matches!(fixture.wait_for_reply(call_id), Ok(Reply::Receipt(_)));
-        assert!(
-            !(has_small_transfer && is_unfunded && is_transferred),
-            "a later transfer has taken the funds of the order"
-        );
-        fixture.wait_for_settlement("a", DEALERS[0]);
-    }
+#[test]
+fn keep_the_funds_of_an_order_that_has_yielded_its_notes_from_a_later_order() {
+    let (mut fixture, _) = settle_sale_after_outage(|fixture| {
+        start_sale(fixture, CLIENT, "large", 8 * MILLION);
+        start_bond_transfer(fixture, CLIENT, "small", 1_000)
+    });
+
+    let state = fixture.wait_for_state("large", OrderStatus::is_final);
+    assert!(matches!(state, OrderState::Failed { failure: Failure::Unfunded, .. }), "{state:?}");
+}
+
+#[test]
+fn keep_the_funds_of_an_order_from_before_a_takeover_from_a_later_transfer() {
+    let (mut fixture, call_id) = settle_sale_after_outage(|fixture| {
+        fixture.run_for(500);
+        fixture.take_over(CLIENT);
+        fixture.resend_calls();
+        fixture.run_for(500);
+        start_bond_transfer(fixture, CLIENT, "large", 8 * MILLION)
+    });
+
+    assert_eq!(fixture.wait_for_reply(call_id).unwrap_err().code, ErrorCode::InsufficientFunds);
+}
+
+#[test]
+fn apply_a_waiting_transfer_once_an_order_that_has_yielded_its_notes_is_cancelled() {
+    let mut fixture = Fixture::new(7);
+    fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
+    fixture.set_venues_paused(true);
+    start_sale(&mut fixture, CLIENT, "a", 6 * MILLION);
+    let large_id = start_bond_transfer(&mut fixture, CLIENT, "large", 8 * MILLION);
+    let small_id = start_bond_transfer(&mut fixture, CLIENT, "small", 1_000);
+    assert!(matches!(fixture.wait_for_reply(small_id), Ok(Reply::Receipt(_))));
+
+    fixture.start_call(CLIENT, Call::CancelOrder { member: parse_member(CLIENT), order_id: "a".to_owned() });
+
+    assert!(matches!(fixture.wait_for_reply(large_id), Ok(Reply::Receipt(_))));
 }
