@@ -24,12 +24,27 @@ const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
 /// A hosted dealer and the account of a client.
 pub(super) type Pair = (AccountIndex, PublicKey);
 
+/// A request that counts as unfilled at its end, unless its pair has started another [`UnfilledState::generation`].
+#[derive(Clone, Copy)]
+pub(super) struct OpenRequest {
+    pair: Pair,
+    generation: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct UnfilledState {
+    /// Counts the pair's matches and overruns of the budget. Each exempts the requests that are open.
+    generation: u64,
+    /// Until this local time a request counts on arrival, since requests that were open together have overrun the budget.
+    metered_until_ms: u64,
+}
+
 #[derive(Default)]
 pub(super) struct ClientLimits {
     unfilled_requests: Budgets<Pair>,
-    /// The local time at which each shown request can get no further award, with its pair's match count at its arrival.
-    open_requests: VecDeque<(u64, Pair, u64)>,
-    match_counts: HashMap<Pair, u64>,
+    /// The local time at which each shown request can get no further award.
+    open_requests: VecDeque<(u64, OpenRequest)>,
+    unfilled_states: HashMap<Pair, UnfilledState>,
     refusals: RefusalHistory<Pair>,
     logged_declines: Budgets<Pair>,
     /// The awards of each decision node whose fundings have led to no trade.
@@ -94,38 +109,55 @@ impl ClientLimits {
         self.logged_declines.try_spend_tokens(now_ms, pair, DECLINE_BUDGET, 1)
     }
 
-    /// Requests that were open together can exceed the budget. The debt is at most what one period refills.
-    pub fn record_unfilled_request(&mut self, context: &Context, pair: Pair) {
-        let Budget { capacity, period_ms } = get_unfilled_budget(context, pair.0);
-        let budget_with_debt = Budget { capacity: 2 * capacity, period_ms: 2 * period_ms };
-        self.unfilled_requests.try_spend_tokens(context.now_ms, pair, budget_with_debt, 1);
+    /// Returns `None` if the admitted request has been counted already. Otherwise [`Self::end_request`] must follow.
+    pub fn start_request(&mut self, context: &Context, pair: Pair) -> Option<OpenRequest> {
+        let state = self.unfilled_states.get(&pair).copied().unwrap_or_default();
+        if context.now_ms >= state.metered_until_ms {
+            return Some(OpenRequest { pair, generation: state.generation });
+        }
+        self.try_spend_token(context, pair);
+        None
     }
 
-    /// The request counts as unfilled at its award deadline, unless the pair has a match first. That time is fixed, so that
-    /// the budget does not show whether or when the dealer declined it.
-    pub fn record_open_request(&mut self, context: &Context, pair: Pair) {
-        let end_ms = context.now_ms + context.market.quote_timeout_ms + AWARD_WINDOW_MS;
-        self.open_requests.push_back((end_ms, pair, self.get_match_count(pair)));
-    }
-
-    pub fn count_ended_requests(&mut self, context: &Context) {
-        while let Some((_, pair, match_count)) =
-            self.open_requests.pop_front_if(|(end_ms, ..)| *end_ms <= context.now_ms)
+    /// An overrun leaves no debt, so it costs no later request that is within the budget's rate.
+    pub fn end_request(&mut self, context: &Context, OpenRequest { pair, generation }: OpenRequest) {
+        if generation == self.unfilled_states.get(&pair).map_or(0, |state| state.generation)
+            && !self.try_spend_token(context, pair)
         {
-            if match_count == self.get_match_count(pair) {
-                self.record_unfilled_request(context, pair);
-            }
+            self.start_generation(pair, context.now_ms + UNFILLED_PERIOD_MS);
         }
     }
 
-    fn get_match_count(&self, pair: Pair) -> u64 {
-        self.match_counts.get(&pair).copied().unwrap_or(0)
+    /// The request of an auction ends at its award deadline. That time is fixed, so that the budget does not show whether
+    /// or when the dealer declined it.
+    pub fn record_open_request(&mut self, context: &Context, pair: Pair) {
+        let end_ms = context.now_ms + context.market.quote_timeout_ms + AWARD_WINDOW_MS;
+        if let Some(request) = self.start_request(context, pair) {
+            self.open_requests.push_back((end_ms, request));
+        }
+    }
+
+    pub fn count_ended_requests(&mut self, context: &Context) {
+        while let Some((_, request)) =
+            self.open_requests.pop_front_if(|(end_ms, _)| *end_ms <= context.now_ms)
+        {
+            self.end_request(context, request);
+        }
+    }
+
+    fn try_spend_token(&mut self, context: &Context, pair: Pair) -> bool {
+        self.unfilled_requests.try_spend_tokens(context.now_ms, pair, get_unfilled_budget(context, pair.0), 1)
+    }
+
+    fn start_generation(&mut self, pair: Pair, metered_until_ms: u64) {
+        let state = self.unfilled_states.entry(pair).or_default();
+        *state = UnfilledState { generation: state.generation + 1, metered_until_ms };
     }
 
     /// A match already restores the budget, so that a slow ledger does not exhaust it. One that fails is a refusal.
     pub fn record_match(&mut self, pair: Pair) {
         self.unfilled_requests.refill_bucket(&pair);
-        *self.match_counts.entry(pair).or_default() += 1;
+        self.start_generation(pair, 0);
     }
 
     /// `members` are the decision nodes that have awarded the quote.

@@ -244,7 +244,7 @@ impl Dealers {
     /// Ends the quotes whose time has passed, and forgets the requests that have expired.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         self.latest_block.record_block(context, ledger_time_ms);
-        self.prices.remove_expired_requests(context, ledger_time_ms);
+        self.prices.remove_expired_requests(context, &mut self.client_limits, ledger_time_ms);
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
         }

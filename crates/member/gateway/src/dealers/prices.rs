@@ -14,7 +14,7 @@ use vireo_runtime::Budgets;
 
 use super::{
     Dealers, QuoteCall,
-    client_limits::{DECLINE_BUDGET, Pair},
+    client_limits::{ClientLimits, DECLINE_BUDGET, OpenRequest, Pair},
     controls::{check_lifetime, find_broken_limit},
     quotes::check_repeated_answer,
     requests::FORGERY_BUDGET,
@@ -50,6 +50,8 @@ struct ReceivedRequest {
     late_ms: u64,
     /// The ledger time at which the request is forgotten.
     removal_ms: u64,
+    /// What counts as unfilled then.
+    open_request: Option<OpenRequest>,
 }
 
 #[derive(Default)]
@@ -232,18 +234,24 @@ impl Prices {
         }
     }
 
-    pub fn remove_expired_requests(&mut self, context: &mut Context, ledger_time_ms: u64) {
+    pub fn remove_expired_requests(
+        &mut self,
+        context: &mut Context,
+        limits: &mut ClientLimits,
+        ledger_time_ms: u64,
+    ) {
         while let Some(&(_, request_id)) =
             self.removals.first().filter(|(removal_ms, _)| *removal_ms <= ledger_time_ms)
         {
-            self.remove_request(context, request_id);
+            self.remove_request(context, limits, request_id);
         }
     }
 
-    fn remove_request(&mut self, context: &mut Context, request_id: Digest) {
+    fn remove_request(&mut self, context: &mut Context, limits: &mut ClientLimits, request_id: Digest) {
         let mut received = self.requests.remove(&request_id).expect("request_id names a request");
         self.removals.remove(&(received.removal_ms, request_id));
         received.finish_price(context, request_id, QuoteState::Expired);
+        received.open_request.into_iter().for_each(|request| limits.end_request(context, request));
         let request_ids = self.request_ids.entry(received.pair).or_default();
         request_ids.remove(&received.request.tag_digest);
         if request_ids.is_empty() {
@@ -258,6 +266,7 @@ impl Prices {
     fn answer_repeated_request(
         &mut self,
         context: &mut Context,
+        limits: &mut ClientLimits,
         pair: Pair,
         request: &PriceRequest,
         relay: (PublicKey, Digest),
@@ -268,7 +277,7 @@ impl Prices {
         let first = &self.requests[&first_id];
         if matches!(first.state, None | Some(QuoteState::Late)) {
             if request.deadline_ms > first.request.deadline_ms {
-                self.remove_request(context, first_id);
+                self.remove_request(context, limits, first_id);
             }
             return false;
         }
@@ -330,7 +339,13 @@ impl Dealers {
         }
         if is_trusted
             && find_stop_reason(context, dealer).is_none()
-            && self.prices.answer_repeated_request(context, pair, &request, (relay, request_id))
+            && self.prices.answer_repeated_request(
+                context,
+                &mut self.client_limits,
+                pair,
+                &request,
+                (relay, request_id),
+            )
         {
             return;
         }
@@ -372,7 +387,7 @@ impl Dealers {
             }
             return;
         }
-        self.client_limits.record_unfilled_request(context, pair);
+        let open_request = self.client_limits.start_request(context, pair);
         let order_alias =
             OrderAlias::from_tag_digest(&context.accounts[dealer].keys.viewing_key, sender, tag_digest);
         let lines =
@@ -410,6 +425,7 @@ impl Dealers {
                 acceptance_count: 0,
                 late_ms: now_ms + answer_time_ms,
                 removal_ms,
+                open_request,
             },
         );
         // A prompt request is confirmed only through its next relay, so a prompt answer is its only message.
@@ -433,7 +449,7 @@ impl Dealers {
         }
         received.acceptance_count += 1;
         if received.acceptance_count > 1 {
-            self.client_limits.record_unfilled_request(context, received.pair);
+            self.client_limits.record_open_request(context, received.pair);
         }
         open.request_id = RequestId::AcceptedPrice(request_id);
         if self

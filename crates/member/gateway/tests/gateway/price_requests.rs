@@ -305,6 +305,12 @@ fn apply_a_price_to_no_other_quantity_or_order() {
     assert_eq!(fixture.count_trades(), 0);
 }
 
+fn wait_for_default_prices_to_expire(fixture: &mut Fixture) {
+    fixture.run_for(
+        fixture.network.market.quote_timeout_ms + vireo_market::timing::DEFAULT_PRICE_MARGIN_MS + 1_000,
+    );
+}
+
 #[test]
 fn apply_the_kill_switch_and_the_limit_on_unfilled_requests_to_prices() {
     let mut fixture = Fixture::new_funded(5);
@@ -312,7 +318,10 @@ fn apply_the_kill_switch_and_the_limit_on_unfilled_requests_to_prices() {
     fixture
         .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
         .unwrap();
-    assert_eq!(["a", "b"].map(|order_id| count_quotes(&request_prices(&mut fixture, order_id))), [2, 2]);
+    fixture.quote_lifetimes_ms.extend([("a", 60_000), ("b", 60_000)]);
+    let order_ids = ["a", "b", "expiring-1", "expiring-2"];
+    assert_eq!(order_ids.map(|order_id| count_quotes(&request_prices(&mut fixture, order_id))), [2; 4]);
+    wait_for_default_prices_to_expire(&mut fixture);
     fixture
         .send_call(DEALERS[0], Call::SetKillSwitch { member: parse_member(DEALERS[0]), is_on: true })
         .unwrap();
@@ -373,7 +382,13 @@ fn sign_no_decline_of_an_accepted_price_for_a_request_with_altered_terms() {
     fixture
         .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
         .unwrap();
-    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+    fixture.quote_lifetimes_ms.insert("a", 60_000);
+    assert_eq!(
+        ["a", "expiring"].map(|order_id| count_quotes(&request_prices(&mut fixture, order_id))),
+        [2, 2]
+    );
+    wait_for_default_prices_to_expire(&mut fixture);
+    assert_eq!(request_prices(&mut fixture, "past-the-limit")[1], PriceAnswer::Declined);
     // The coordinator sends an altered copy before each request.
     fixture.simulation.set_message_filter(|_, envelope| {
         if let Ok(ToMember::Requests(mut requests)) = envelope.decode() {
@@ -748,7 +763,6 @@ fn give_the_best_quote_to_an_order_with_the_id_of_an_expiring_price() {
 }
 
 #[test]
-#[should_panic(expected = "open price requests have counted as unfilled")]
 fn count_no_open_price_request_as_unfilled() {
     let mut fixture = Fixture::new_funded(5);
     let limits = DealerLimits { max_client_unfilled_requests: 2, ..DealerLimits::default() };

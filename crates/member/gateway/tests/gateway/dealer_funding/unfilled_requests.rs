@@ -43,7 +43,6 @@ fn count_no_open_request_as_unfilled() {
 }
 
 #[test]
-#[should_panic(expected = "a client under the limit's rate is declined")]
 fn quote_for_a_client_that_is_under_the_limits_rate_after_one_lost_list() {
     let mut fixture = create_fixture(3);
     lose_orders(&mut fixture, &[MILLION / 10; 20]);
@@ -55,6 +54,17 @@ fn quote_for_a_client_that_is_under_the_limits_rate_after_one_lost_list() {
     let is_best =
         matches!(state, OrderState::Traded(trade) if trade.counterparty == Some(parse_member(DEALER)));
     assert!(is_best, "a client under the limit's rate is declined");
+}
+
+#[test]
+fn show_a_dealer_requests_only_at_the_limits_rate_after_a_lost_list() {
+    let mut fixture = create_fixture(3);
+    lose_orders(&mut fixture, &[MILLION / 10; 20]);
+    fixture.run_for(UNFILLED_PERIOD_MS / 2);
+
+    lose_orders(&mut fixture, &[MILLION / 10; 20]);
+
+    assert_eq!(fixture.list_requests(DEALER).len(), 21);
 }
 
 #[test]
