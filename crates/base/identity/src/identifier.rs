@@ -2,6 +2,7 @@
 
 use std::{borrow::Borrow, fmt, str::FromStr, sync::Arc};
 
+use icu_normalizer::ComposingNormalizer;
 use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 
 use crate::text_encoding::{ParseError, impl_text_encoding};
@@ -19,6 +20,32 @@ fn is_valid_identifier(text: &str) -> bool {
 /// only in such characters look alike.
 pub fn is_invisible(character: char) -> bool {
     !character.is_ascii() && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+}
+
+/// Returns why `id` looks like another id, under which the same order, payment or deposit would apply again.
+///
+/// It applies only to a new id, since an earlier release has stored such ones. An ideographic space is visibly wider than a space.
+pub fn check_unambiguous_id(id: &str) -> Result<(), String> {
+    const BRAILLE_BLANK: char = '\u{2800}';
+    const HYPHENS: [char; 6] = ['\u{2d7}', '\u{2010}', '\u{2011}', '\u{2012}', '\u{2043}', '\u{2212}'];
+    let is_space = |character: char| {
+        (character.is_whitespace() && ![' ', '\u{3000}'].contains(&character)) || character == BRAILLE_BLANK
+    };
+    let reason = if id.trim() != id {
+        "it starts or ends with a space, and so looks like the id without that"
+    } else if let Some(character) = id.chars().find(|character| is_space(*character)) {
+        &format!(
+            "U+{:04X} is a no-break space or another blank that looks like a space",
+            u32::from(character)
+        )
+    } else if let Some(character) = id.chars().find(|character| HYPHENS.contains(character)) {
+        &format!("U+{:04X} looks like the ASCII hyphen", u32::from(character))
+    } else if !id.is_ascii() && !ComposingNormalizer::new_nfc().is_normalized(id) {
+        "it is not in Unicode form NFC, so a program may have decomposed its accented letters"
+    } else {
+        return Ok(());
+    };
+    Err(reason.to_owned())
 }
 
 /// Returns whether `text` is a number as a spreadsheet abbreviates it, such as `9.13E+08`.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use icu_normalizer::ComposingNormalizer;
+use vireo_identity::check_unambiguous_id;
 use vireo_market::is_scientific_notation;
 
 use crate::{
@@ -14,7 +14,6 @@ use crate::{
 const SPREADSHEET_DIGITS: usize = 15;
 /// What a spreadsheet accepts around a number, and need not write again.
 const NUMBER_AFFIXES: [char; 11] = ['+', '.', ',', '%', '(', ')', '$', '€', '£', '¥', ' '];
-const NO_BREAK_SPACES: [char; 3] = ['\u{a0}', '\u{2007}', '\u{202f}'];
 const MONTH_NAMES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 /// The other abbreviations of months in German, French, Spanish, Italian, Portuguese, Dutch, the Scandinavian languages,
@@ -29,7 +28,7 @@ pub(crate) const DATE_SEPARATORS: [char; 4] = ['-', '/', '.', ' '];
 impl Table {
     /// Refuses an id in `column` that a spreadsheet has altered, or would alter in a way that leaves no evidence.
     pub fn check_unaltered_ids(&self, column: Column) -> Result<(), InputError> {
-        let create_error = |row: &Row<'_>, reason| {
+        let create_error = |row: &Row<'_>, reason: &str| {
             let advice = "an altered id counts as a new one, so use the original file, or ids that start with letters, such as ORD-1";
             row.create_value_error(column, format_args!("{reason}; {advice}"))
         };
@@ -39,6 +38,7 @@ impl Table {
             if let Some(reason) = find_alteration(id) {
                 return Err(create_error(row, reason));
             }
+            check_unambiguous_id(id).map_err(|reason| create_error(row, &reason))?;
             if is_digits(id) && id.len() > SPREADSHEET_DIGITS {
                 // One number that has kept its digits shows that the column was not rounded.
                 has_unrounded_id |= id.trim_end_matches('0').len() > SPREADSHEET_DIGITS;
@@ -78,10 +78,6 @@ fn find_alteration(id: &str) -> Option<&'static str> {
         Some("a spreadsheet has replaced this cell with an error")
     } else if ["true", "false"].iter().any(|name| name.eq_ignore_ascii_case(id)) {
         Some("a spreadsheet writes this as a truth value, in its own letter case and language")
-    } else if !ComposingNormalizer::new_nfc().is_normalized(id) {
-        Some("the text is not in Unicode form NFC, so a program may have decomposed its accented letters")
-    } else if id.contains(NO_BREAK_SPACES) {
-        Some("a no-break space looks like a space, and a program may have replaced one by the other")
     } else if id.contains(['?', char::REPLACEMENT_CHARACTER]) || is_misdecoded(id) {
         Some("a program may have replaced letters of this text, by reading or saving it in another encoding")
     } else {

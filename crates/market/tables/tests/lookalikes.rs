@@ -69,7 +69,6 @@ fn read_an_exponent_unless_it_may_stand_for_dropped_digits() {
 }
 
 #[test]
-#[should_panic(expected = "ids that look alike are distinct")]
 fn refuse_or_normalize_an_id_with_a_thin_space_or_a_no_break_hyphen() {
     let variants = [("ORD 2", "ORD\u{2009}2"), ("ORD-2", "ORD\u{2011}2"), ("ORD 2", "ORD\u{2800}2")];
 

@@ -24,6 +24,7 @@ mod gateway;
 mod held_orders;
 mod history;
 mod identity;
+mod ids;
 mod ledger_clients;
 mod log;
 mod metrics;

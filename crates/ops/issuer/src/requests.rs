@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use vireo_crypto::PublicKey;
+use vireo_identity::check_unambiguous_id;
 use vireo_market::{Asset, MAX_AMOUNT};
 use vireo_protocol::{AssetId, Nullifier, wire::Outbox};
 use vireo_prover::Remittance;
@@ -74,6 +75,10 @@ impl Admission<'_> {
             }
             if self.list_keys(operation).any(|key| self.pending.find_operation(&key).is_some()) {
                 return Err(IssuerError::Busy);
+            }
+            if let Some(Remittance::Payment { id, .. }) = &operation.remittance {
+                check_unambiguous_id(id)
+                    .map_err(|reason| IssuerError::Invalid(format!("invalid id {id:?}: {reason}")))?;
             }
         }
         Ok(new_operations.into_values().collect())

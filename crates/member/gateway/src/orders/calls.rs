@@ -12,6 +12,7 @@ use crate::{
     context::{CallResult, Caller, Context, SyncAction},
     finished::{Fingerprint, Finished},
     identity::{check_repetition, compute_fingerprint},
+    ids::check_new_id,
     log::{Lifetime, LogRecord, StoredOrder},
     reads::Reads,
 };
@@ -208,6 +209,7 @@ impl Orders {
         if context.accounts[account].controls.is_kill_switch_on {
             return Err(ApiError::new(ErrorCode::Refused, "the member's kill switch is on"));
         }
+        check_new_id("order_id", &order.order_id)?;
         validate_hosted_order(context, account, order)?;
         if context.copies.failures.may_have_failed(|| compute_nullifier(context, account, &order.order_id)) {
             let message = format!(

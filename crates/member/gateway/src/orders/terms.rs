@@ -18,6 +18,7 @@ use crate::{
         OrderMode,
     },
     context::{Context, check_id, create_argument_error},
+    ids::check_new_id,
     venue_lists::check_path_count,
 };
 
@@ -71,12 +72,24 @@ pub(super) fn validate_hosted_order(
 ) -> Result<Vec<u64>, ApiError> {
     let Account { member, controls, .. } = &context.accounts[account];
     let client = member.as_ref().expect("only members have orders");
-    let limits = validate_order(&context.configuration, &context.market, client, &controls.limits, order)?;
+    let limits = validate_terms(&context.configuration, &context.market, client, &controls.limits, order)?;
     check_path_count(context, account, order.path_count).map(|()| limits)
 }
 
-/// Returns the limit that each line of `order` signs, if `client` may send it under its own `controls`.
+/// Returns the limit that each line of `order` signs, if `client` may send it as a new order under its own `controls`.
 pub fn validate_order(
+    configuration: &Configuration,
+    market: &Market,
+    client: &MemberId,
+    controls: &DealerLimits,
+    order: &NewOrder,
+) -> Result<Vec<u64>, ApiError> {
+    check_new_id("order_id", &order.order_id)?;
+    validate_terms(configuration, market, client, controls, order)
+}
+
+/// Like [`validate_order`], and also accepts an id that only an earlier release took.
+fn validate_terms(
     configuration: &Configuration,
     market: &Market,
     client: &MemberId,

@@ -156,9 +156,12 @@ impl PaymentRequest {
         Self { account, purpose, id, reference: String::new(), released_fingerprint: None }
     }
 
+    pub(super) fn get_id_field(&self) -> &'static str {
+        if matches!(self.purpose, Purpose::BondWithdrawal(_)) { "operation_id" } else { "payment_id" }
+    }
+
     pub(super) fn create_conflict_error(&self) -> ApiError {
-        let field =
-            if matches!(self.purpose, Purpose::BondWithdrawal(_)) { "operation_id" } else { "payment_id" };
+        let field = self.get_id_field();
         ApiError::new(ErrorCode::Conflict, format!("{field} {:?} is in use with other arguments", self.id))
     }
 

@@ -38,6 +38,7 @@ use crate::{
     context::{CallResult, Caller, Context, SyncAction, check_id, create_argument_error},
     distributions::{MarketClaim, is_market_claim_id},
     finished::Fingerprint,
+    ids::check_new_id,
     reads::Reads,
     shares::Shares,
 };
@@ -392,6 +393,7 @@ impl Payments {
                 format!("the member has its share of payments in progress, at most {MAX_OPERATIONS}"),
             ));
         } else {
+            check_new_id(operation.request.get_id_field(), &operation.request.id)?;
             operation.callers.insert(caller);
             self.insert_operation(nullifier, operation);
             if let Some((author, action)) = audit_entry {

@@ -453,3 +453,21 @@ fn restore_no_controls_from_a_version_4_backup_that_were_removed_before_the_upgr
 
     assert!(!read_kill_switch(vec![backup_entry]), "the backup has brought back its kill switch");
 }
+
+#[test]
+fn report_and_repeat_a_stored_order_whose_id_a_new_one_cannot_have() {
+    const ORDER_ID: &str = "padded  ";
+    let (mut fixture, gateway) = (Fixture::new_funded(1), get_gateway(CLIENT));
+    let (network_id, client) =
+        (*fixture.network.configuration.get_network_id(), derive_test_keys(CLIENT).get_account());
+    let changes = (1u32, (0u8, client, create_terms(ORDER_ID), 0u16, 0u64));
+    let entry = encode(&(3u32, network_id, 0u64, 0u8, changes));
+    fixture.simulation.restore_disk(gateway, DiskCopy::from_entries([entry]));
+
+    fixture.simulation.restart_node(gateway);
+
+    // An open order of version 3 gets no further attempt.
+    let state = fixture.wait_for_state(ORDER_ID, OrderStatus::is_final);
+    assert_eq!(state, OrderState::Failed { failure: Failure::Expired, is_final: true });
+    assert_eq!(fixture.submit_order(&create_test_order(ORDER_ID)).unwrap().status.state, state);
+}

@@ -195,7 +195,6 @@ fn list_each_trade_with_its_order_id_while_some_settlement_nodes_are_ahead() {
 
 /// Each variant must be either refused or the same id.
 #[test]
-#[should_panic(expected = "ids that look alike have traded twice")]
 fn trade_once_for_ids_that_differ_only_in_whitespace_or_unicode_normalization() {
     let trade_counts =
         [("J-1", "J-1 "), ("J 1", "J\u{a0}1"), ("J-\u{e9}", "J-e\u{301}")].map(|(id, variant)| {
@@ -210,4 +209,24 @@ fn trade_once_for_ids_that_differ_only_in_whitespace_or_unicode_normalization() 
         });
 
     assert_eq!(trade_counts, [1; 3], "ids that look alike have traded twice");
+}
+
+#[test]
+fn pay_under_each_ordinary_id_and_under_none_that_looks_like_it() {
+    let mut fixture = Fixture::new_funded(1);
+    let mut send_transfer = |id: &str| {
+        let action = PaymentAction::Transfer { payee: parse_member(DEALERS[0]), amount: 1 };
+        let (payment_id, asset) = (id.to_owned(), "USD".parse().unwrap());
+        let payment = NewPayment { payment_id, asset, action, reference: String::new() };
+        let call = Call::SubmitPayment { member: parse_member(CLIENT), payment };
+        fixture.send_call(CLIENT, call).map(drop).map_err(|error| error.code)
+    };
+    for id in ["P 1", "P-1", "Zürich-1", "注文\u{3000}1", "заказ №1", "Q1\u{2013}Q2", "주문-1"] {
+        assert_eq!(send_transfer(id), Ok(()), "{id:?}");
+    }
+    for id in
+        [" P-1", "P-1\u{3000}", "P\u{202f}1", "P\u{2800}1", "P\u{2011}1", "P\u{2212}1", "Zu\u{308}rich-1"]
+    {
+        assert_eq!(send_transfer(id), Err(ErrorCode::InvalidArgument), "{id:?}");
+    }
 }

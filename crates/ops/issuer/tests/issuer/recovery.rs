@@ -124,3 +124,18 @@ fn report_no_supply_for_a_released_deposit_that_the_log_lacks() {
     };
     assert_eq!(movements.iter().map(|movement| movement.amount).collect::<Vec<_>>(), [None, Some(7)]);
 }
+
+#[test]
+fn refuse_a_new_id_that_looks_like_another_and_confirm_a_stored_one() {
+    let mut fixture = Fixture::without_issuer(1);
+    apply_released_deposit(&mut fixture, "stored ", 5);
+    fixture.start_issuer(vec![create_released_entry("stored ", 5)]);
+
+    fixture.send_call(create_deposit("stored ", "client-0", &[5])).unwrap();
+    for id in ["new ", "new\u{a0}1", "new\u{2011}1", "Zu\u{308}rich"] {
+        let result = fixture.send_call(create_deposit(id, "client-0", &[5]));
+        assert!(matches!(result, Err(IssuerError::Invalid(_))), "{id:?}");
+    }
+
+    assert_eq!(fixture.count_payments(), 1);
+}
