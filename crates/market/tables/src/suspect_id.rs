@@ -32,6 +32,14 @@ const SYSTEM_ENCODINGS: [&Encoding; 20] = [
     EUC_KR,
 ];
 
+/// How the names of months start in about 50 languages of the Latin script, if with three ASCII letters. From Unicode's CLDR.
+const MONTH_STEMS: &str = "abe abr abu afi ago ags agt agu aib api apr ara aug avg avq avr aws aww aza bal bea bir chw cze dec dek des det \
+    dez dhj dic dis dub ean ebr eka eki elo ene eos eyl fab fao fea feb fev fra gea geg gen gib giu gor gou gru gus gwe haz hei hel \
+    her huh hul hun hyd ian ion ira iuc iul iun iyl iyn iyu jaa jan jou jui jul jun juu kas ker kes kol kor kov kwi kzu lap led lie \
+    lip lis lok lug lul lut luu maa mac mae mag mai maj mar maw may med mee meh mei mej meu mez mrt mrz nis nob nof noi nol noo nov \
+    noy nuw oca oct ogo ogs okt ots ott out peb pri pro qer rha rug ruj sam sat sau seb sen sep set shk sht sie sij spa srp stu sty \
+    sul svi syy sze tac tam tem tet tou tra urr urt uzt vas vee vel wrz xan xul yan yul yun";
+
 /// The suspect ids of a file, each with the caller's index.
 #[derive(Default)]
 pub struct SuspectIds {
@@ -97,11 +105,18 @@ fn list_decodings(id: &str) -> Vec<String> {
     SYSTEM_ENCODINGS.into_iter().filter_map(restore_text).chain([id.to_owned()]).collect()
 }
 
-/// Returns the number and the lower-case word of a day before any word (`01.Jän`), or of a year after a month (`Sept-27`).
+/// A word that starts with other than ASCII letters may be a month in a language that [`MONTH_STEMS`] lacks.
+fn may_be_month(word: &str) -> bool {
+    word.get(..3)
+        .filter(|stem| stem.is_ascii())
+        .is_none_or(|stem| MONTH_STEMS.split(' ').any(|month_stem| month_stem.eq_ignore_ascii_case(stem)))
+}
+
+/// Returns the number and the lower-case word of a day before a month (`01.Jän`), or of a year after a month (`Sept-27`).
 fn split_date(id: &str) -> Option<(u8, String)> {
     let mut parts = id.split(DATE_SEPARATORS).filter(|part| !part.is_empty());
     let (number, word) = match (parts.next()?, parts.next()?, parts.next()) {
-        (number, word, None) if is_digits(number) => (number, word),
+        (number, word, None) if is_digits(number) && may_be_month(word) => (number, word),
         (word, number, None) if starts_with_month(word) && is_digits(number) => (number, word),
         _ => return None,
     };
@@ -115,12 +130,18 @@ fn split_date(id: &str) -> Option<(u8, String)> {
 mod tests {
     use super::*;
 
-    /// Any word after a day may be a month in some language, and a missed respelling would trade twice.
     #[test]
-    #[should_panic(expected = "a word that is no month counts as one")]
     fn tell_apart_two_ids_whose_words_are_no_months() {
-        let indexes = SuspectIds::new([(0, "1-GrowthPlus")]).list_respellings("1-Growth");
+        for (id, known_id) in [("1-GrowthPlus", "1-Growth"), ("1-buyback", "1-buy"), ("1-sell", "1-9")] {
+            assert_eq!(SuspectIds::new([(0, id)]).list_respellings(known_id), [0; 0], "{id}");
+        }
+    }
 
-        assert!(indexes.is_empty(), "a word that is no month counts as one");
+    #[test]
+    fn relate_two_spellings_of_a_month_in_any_script() {
+        for (id, known_id) in [("1-Oca", "1-Ocak"), ("1.říj", "1.října"), ("1-Ιαν", "1-1"), ("1-Agt", "1-8")]
+        {
+            assert_eq!(SuspectIds::new([(0, id)]).list_respellings(known_id), [0], "{id}");
+        }
     }
 }

@@ -449,7 +449,6 @@ fn refuse_an_id_with_decomposed_letters() {
 }
 
 #[test]
-#[should_panic(expected = "a Windows-1252 amount is refused")]
 fn read_an_amount_with_no_break_spaces_in_windows_1252() {
     let read_amount = |bytes: &[u8]| {
         let (file, mut amount) = (write_file(""), 0);
@@ -462,4 +461,12 @@ fn read_an_amount_with_no_break_spaces_in_windows_1252() {
     assert_eq!(read_amount("id;amount\nA;1\u{a0}000\u{a0}000,00\n".as_bytes()).unwrap(), 100_000_000);
     let result = read_amount(b"id;amount\nA;1\xa0000\xa0000,00\n");
     assert_eq!(result.expect("a Windows-1252 amount is refused"), 100_000_000);
+    for rows in [&b"A;250\xa0000,00"[..], b"A;1,5\nB;250\xa0000", b"A;250\x92000.00"] {
+        assert_eq!(read_amount(&[b"id;amount\n", rows].concat()), Ok(25_000_000), "{rows:?}");
+    }
+    // 0xB7 is a middle dot, which can be a decimal mark.
+    for (cell, cause) in [(&b"250\xb7000"[..], "ambiguous"), (b"250\xb750", "UTF-8"), (b"\x80250", "UTF-8")] {
+        let error = read_amount(&[b"id;amount\nA;", cell].concat()).unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
+    }
 }
