@@ -117,6 +117,18 @@ impl Coupon<'_> {
             && recorded.terms.list_coupons(recorded.date).next().is_none_or(|next| !self.covers_coupon(&next))
     }
 
+    /// Returns whether `recorded` overlaps this period and has its index in a schedule of equal length, and this coupon
+    /// is no version of the next one under the terms of `recorded`.
+    fn is_shifted_to(&self, recorded: &Self) -> bool {
+        let count_periods = |coupon: &Self| {
+            [coupon.terms.issue_date, coupon.date].map(|date| coupon.terms.list_coupons(date).count())
+        };
+        self.start_date.max(recorded.start_date) < self.date.min(recorded.date)
+            && count_periods(self) == count_periods(recorded)
+            && (recorded.terms.list_coupons(recorded.date).next())
+                .is_none_or(|next| !self.covers_coupon(&next) && !self.is_prolonged_to(&next))
+    }
+
     /// Returns whether trades under `terms` from `settlement_date` on are priced as the payment of this coupon implies.
     fn is_continued_by(&self, terms: &BondInstrument, settlement_date: Date) -> bool {
         let get_basis = |coupon: &Coupon| {
@@ -303,13 +315,24 @@ impl Market {
                     .find(|record| announced.is_prolonged_to(&record.coupon))
                     .is_some_and(|record| record.coupon.date == coupon.date)
         };
+        // An announcement that an earlier record may have used pays no second coupon.
+        let is_shifted = |announced: &Coupon| {
+            let is_used_by = |earlier: &Coupon| {
+                announced.covers_coupon(earlier)
+                    || announced.is_prolonged_to(earlier)
+                    || announced.is_shifted_to(earlier)
+            };
+            announced.is_shifted_to(&coupon)
+                && !(self.list_detached_coupons(id).iter())
+                    .any(|record| record.coupon.date < coupon.date && is_used_by(&record.coupon))
+        };
         announcements.range(first_name..).take_while(|(name, _)| name.instrument == *id).any(
             |(name, time_ms)| {
                 let terms = self.list_bond_versions(id).find(|(.., end_ms)| time_ms <= end_ms);
                 let announced = terms.and_then(|(terms, ..)| terms.find_coupon(name.coupon_date?));
                 name.coupon_date.unwrap_or(coupon.terms.maturity_date) == coupon.date
                     || announced.map_or(recorded.names.contains(name), |announced| {
-                        announced.covers_coupon(&coupon) || is_prolonged(&announced)
+                        announced.covers_coupon(&coupon) || is_prolonged(&announced) || is_shifted(&announced)
                     })
             },
         )

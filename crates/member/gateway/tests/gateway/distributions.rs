@@ -904,18 +904,24 @@ fn pay_an_announced_short_coupon_of_a_seasoned_bond_whose_maturity_moves() {
 }
 
 /// Announces the coupon of 25 January to 1 February, and rolls to its corrected period of 30 January to [`COUPON_DATE`].
-fn move_announced_period(fixture: &mut Fixture) {
-    let set_last_period = |fixture: &mut Fixture, day: u8, maturity_date: &str| {
+/// The issue date was in January 2026, and is then in `issue_year`.
+fn correct_announced_period(fixture: &mut Fixture, issue_year: u16) {
+    let set_last_period = |fixture: &mut Fixture, (year, day): (u16, u8), maturity_date: &str| {
         correct_bond(fixture, |bond| {
-            bond.issue_date = format!("2026-01-{day}").parse().unwrap();
-            bond.first_coupon_date = format!("2026-07-{day}").parse().ok();
+            bond.issue_date = format!("{year}-01-{day}").parse().unwrap();
+            bond.first_coupon_date = format!("{year}-07-{day}").parse().ok();
             bond.maturity_date = maturity_date.parse().unwrap();
         })
     };
-    set_last_period(fixture, 25, "2027-02-01");
+    set_last_period(fixture, (2026, 25), "2027-02-01");
     announce_dated_coupon(fixture, "2027-02-01");
-    set_last_period(fixture, 30, COUPON_DATE);
+    set_last_period(fixture, (issue_year, 30), COUPON_DATE);
     roll_date(fixture, COUPON_DATE);
+}
+
+/// The correction also adds periods, so the moved one cannot be told from an added one.
+fn move_announced_period(fixture: &mut Fixture) {
+    correct_announced_period(fixture, 2025);
 }
 
 /// Announces the first coupon, of 1 August, and rolls to the part that is split from it under an earlier issue date.
@@ -979,12 +985,31 @@ fn record_a_first_coupon_that_a_correction_detaches_and_more_than_doubles() {
 }
 
 #[test]
-#[should_panic(expected = "the moved coupon is unpaid")]
 fn pay_an_announced_coupon_whose_start_and_date_are_moved_without_a_second_announcement() {
     let mut fixture = create_fixture(1);
-    move_announced_period(&mut fixture);
+    correct_announced_period(&mut fixture, 2026);
 
-    assert_ne!(read_cash(&mut fixture)[1..], [0; 2], "the moved coupon is unpaid");
+    // The previous period, which the correction has prolonged to 30 January, is not announced.
+    check_dealer_cash(&mut fixture, [(10 * COUPON_PER_MILLION * 16 + 90) / 181; 2]);
+}
+
+#[test]
+fn pay_one_coupon_for_an_announcement_whose_schedule_moves_by_most_of_a_period() {
+    let mut fixture = create_fixture(1);
+    let set_dates = |fixture: &mut Fixture, month: u8| {
+        correct_bond(fixture, |bond| {
+            bond.issue_date = format!("2026-{month:02}-15").parse().unwrap();
+            bond.maturity_date = format!("2030-{month:02}-15").parse().unwrap();
+        })
+    };
+    set_dates(&mut fixture, 3);
+    announce_dated_coupon(&mut fixture, "2027-03-15");
+    // The first period now ends on 15 February. The second has the announced one's index, and overlaps it by a month.
+    set_dates(&mut fixture, 8);
+    roll_date(&mut fixture, COUPON_DATE);
+    roll_date(&mut fixture, "2027-08-16");
+
+    check_dealer_cash(&mut fixture, [10 * COUPON_PER_MILLION; 2]);
 }
 
 #[test]
