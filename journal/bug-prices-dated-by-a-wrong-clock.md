@@ -6,9 +6,9 @@
 
 **Cause.** The command's clock gave the time that both orders and dates publications.
 
-**Fix.** The command takes the wall time of the ledger's latest certified block, which it already read. Only without a quorum does it use its own clock, since prices must
-be publishable in a halt. A bound in the nodes would cover that too, but the core that holds the market has no wall clock, and a halted ledger's time would refuse correct publications.
+**Fix.** The command takes the wall time of the ledger's latest certified block, which it already read. Without a quorum it first kept its own clock, which left the bug in a halt. It now takes
+the latest certified block that any node reports, or else the previous publication's time. A bound in the nodes was rejected: the core that holds the market has no wall clock, and a halted ledger's time would refuse correct publications.
 
-**Cost.** None. A time that is already ahead stays until another publisher is appointed.
+**Cost.** Prices that are published in a halt are dated at its start. A time that is already ahead stays until another publisher is appointed.
 
 **Test.** `date_prices_by_the_ledger_although_the_publishers_clock_is_a_year_ahead`.

@@ -171,14 +171,15 @@ impl NetworkFiles {
 
     /// Adds the changes that any settlement node reports to `configuration`. It also works without a quorum.
     ///
-    /// Returns the wall time of the latest block, if a quorum has answered.
-    pub async fn read_reported_changes(&mut self) -> Result<Option<u64>> {
+    /// Returns the wall time of the latest block that any of them reports, or 0.
+    pub async fn read_reported_changes(&mut self) -> Result<u64> {
         let (addresses, timeout) = (self.endpoints.create_address_book(), self.timeout.min(CHANGES_TIMEOUT));
         let mut ledger = LedgerReader::start(self.configuration.clone(), addresses, timeout).await?;
-        // Each change is certified, so only the header needs a quorum.
-        let latest = ledger.read_latest_header().await.ok();
+        // Each change and each header is certified, so a missing quorum can only hide later ones.
+        let mut latest = vireo_protocol::Header::default();
+        _ = ledger.collect_headers(&mut latest).await;
         self.configuration = ledger.get_configuration().clone();
-        Ok(latest.map(|header| header.wall_time_ms))
+        Ok(latest.wall_time_ms)
     }
 
     pub async fn connect_as_member(&self, id: &MemberId) -> Result<GatewayClient> {

@@ -179,6 +179,12 @@ impl LedgerReader {
 
     /// Returns the highest certified header among at least 11 nodes, so that no minority can pass off an old one.
     pub async fn read_latest_header(&mut self) -> Result<Header> {
+        let mut latest = Header::default();
+        self.collect_headers(&mut latest).await.map(|()| latest)
+    }
+
+    /// Raises `latest` to the highest certified header that any node reports, also if it fails for lack of a quorum.
+    pub async fn collect_headers(&mut self, latest: &mut Header) -> Result<()> {
         let query = Query::Records { cursors: Vec::new(), max_record_count: 1, with_counts: true };
         let request = LedgerRequest::Read(ReadRequest {
             request_id: 0,
@@ -188,7 +194,7 @@ impl LedgerReader {
             held_header: None,
         });
         let mut silent_nodes = HashSet::from(self.get_configuration().settlement_nodes);
-        let (mut latest, deadline) = (Header::default(), Instant::now() + self.timeout);
+        let deadline = Instant::now() + self.timeout;
         while SETTLEMENT_NODE_COUNT - silent_nodes.len() < SETTLEMENT_QUORUM {
             ensure!(
                 Instant::now() < deadline,
@@ -223,7 +229,7 @@ impl LedgerReader {
                         } else if state.certificate.verify(self.get_configuration(), &mut rand::rng()).is_ok()
                         {
                             silent_nodes.remove(&envelope.peer);
-                            latest = std::cmp::max_by_key(latest, header, |header| header.height);
+                            *latest = std::cmp::max_by_key(*latest, header, |header| header.height);
                         }
                     }
                     Ok(LedgerResponse::Changes { .. })
@@ -238,7 +244,7 @@ impl LedgerReader {
             }
             self.check_client()?;
         }
-        Ok(latest)
+        Ok(())
     }
 
     /// Returns the genesis file with the changes that the reads so far have shown.

@@ -13,7 +13,6 @@ use vireo_reports::{
     format_time, get_account_name,
     table::{Column, Table},
 };
-use vireo_runtime::{SystemClock, WallClock};
 use vireo_tables::{
     RowCountOption, TableOptions,
     reference_data::{open_currency_table, open_price_table, read_currency_values, read_reference_prices},
@@ -140,9 +139,8 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
             InvalidArgument::new("--key", format!("the market's price publisher is {expected_key}")).into()
         );
     }
-    // No later publication can have an earlier time, so this host's clock dates one only while the ledger has no quorum.
-    let start_unix_ms =
-        network.read_reported_changes().await?.unwrap_or_else(|| SystemClock.get_unix_time_ms());
+    // No later publication can have an earlier time, so this host's clock never dates one.
+    let start_unix_ms = network.read_reported_changes().await?;
     let price_table = arguments.prices.map(|path| open_price_table(&path, options)).transpose()?;
     let currency_table = arguments.currencies.map(|path| open_currency_table(&path, options)).transpose()?;
     let tables = price_table.iter().chain(&currency_table);

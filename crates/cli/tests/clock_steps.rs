@@ -224,6 +224,16 @@ fn export_each_trade_under_its_own_date_after_a_clock_correction() {
 #[test]
 fn date_prices_by_the_ledger_although_the_publishers_clock_is_a_year_ahead() {
     let network = SteppedNetwork::start();
+    check_publication_time(&network);
+
+    (10..16).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
+
+    check_publication_time(&network);
+}
+
+/// Publishes a price from a host whose clock is a year ahead.
+#[track_caller]
+fn check_publication_time(network: &SteppedNetwork) {
     let directory = &network.directory;
     fs::write(directory.get_path("prices.csv"), "instrument_id,reference_price\nEURUSD,1.1012\n").unwrap();
     let mut command = directory.create_command("market publish-prices --prices prices.csv");

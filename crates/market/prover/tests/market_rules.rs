@@ -219,7 +219,7 @@ fn refuse_a_discarded_publication_after_a_second_appointment() {
     assert!(market.apply_publication(publication).is_none());
 }
 
-/// Without a ledger quorum, `publish-prices` passes its host's time as `now_unix_ms`.
+/// An earlier release passed its host's time as `now_unix_ms`, and this one passes that of the settlement nodes.
 #[test]
 #[should_panic(expected = "an earlier publisher's clock has dated the publication")]
 fn date_a_publication_correctly_after_one_from_a_clock_that_was_a_year_ahead() {
