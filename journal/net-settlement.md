@@ -34,6 +34,11 @@ The gateways' own planner, with real proofs on the ledger's rules, leaves at mos
 | Release a cancellation once its obligation is due | Only if over 10 minutes of it remain | Otherwise a failing obligation could never be cancelled. |
 | Each submission plans by itself | A round plans ids, and each batch is narrowed twice | Planning visits the whole book. A hold can arrive while a batch waits for notes. |
 
+## A cycle through two dealers
+
+No planner can settle a cycle in which no account holds the bond, and each pair has a nonzero net of it. A tenderer escrows its net debit, so it cannot deliver. A settler delivers only its inputs plus the escrows of the
+sets that it takes, which are zero. The first delivery thus needs an action that all four accounts sign, and so new ledger rules. `settle_a_cycle_through_two_dealers_whose_accounts_hold_their_net_needs` is expected to fail.
+
 ## Wrong guesses
 
 - We expected each asset's commitments to sum exactly to its supply. The audit's first honest history failed: an escrow of an asset without inputs is a commitment to zero

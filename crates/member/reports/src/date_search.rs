@@ -101,6 +101,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the statement of an ended date has changed")]
+    fn keep_the_blocks_of_an_ended_date_after_the_clocks_step_back_across_midnight() {
+        let days = [2, 2, 3, 2, 2, 3];
+
+        let periods = [3, 6].map(|height| search_blocks(&days[..height], 2, None).unwrap());
+
+        assert_eq!(periods[0], periods[1], "the statement of an ended date has changed");
+    }
+
+    #[test]
     fn put_each_block_in_one_date_although_a_clock_has_stepped_back() {
         let days = [2, 2, 3, 2, 2, 3, 3, 4, 3, 3, 3, 4, 4, 5];
 
