@@ -82,21 +82,22 @@ fn set_max_price(fixture: &mut Fixture, price: &str) {
     fixture.start_call(CLIENT, Call::SetDealerLimits { member: parse_member(CLIENT), limits });
 }
 
-/// Cancels order "a" once its second attempt is at a venue, and returns whether the first then trades.
-fn trade_first_attempt(mut fixture: Fixture, attempts: Rc<RefCell<Vec<KeptAttempt>>>) -> bool {
+/// Cancels order "a" once its second attempt is at a venue, and returns whether the first trades if it starts `delay_ms` later.
+fn trade_first_attempt(mut fixture: Fixture, attempts: Rc<RefCell<Vec<KeptAttempt>>>, delay_ms: u64) -> bool {
     let first = attempts.borrow()[0].clone();
     fixture.run_until(|_| attempts.borrow().iter().any(|(_, order)| order.get_authorization().attempt > 0));
 
     fixture.cancel_order("a").unwrap();
-    fixture.run_for(MAX_CANCELLATION_MS);
+    fixture.run_for(delay_ms);
     start_kept_attempts(&mut fixture, vec![first]);
-    assert!(fixture.wait_for_cancellation("a") < 1_000);
+    if delay_ms >= MAX_CANCELLATION_MS {
+        assert!(fixture.wait_for_cancellation("a") < 1_000);
+    }
 
     matches!(fixture.wait_for_state("a", OrderStatus::is_final), OrderState::Traded(_))
 }
 
-#[test]
-fn revoke_an_attempt_that_its_coordinator_has_refused_as_busy() {
+fn trade_busy_attempt(delay_ms: u64) -> bool {
     let mut fixture = Fixture::new_funded(1);
     let attempts = keep_attempts(&mut fixture);
     fixture.submit_order(&create_long_order("a")).unwrap();
@@ -106,7 +107,19 @@ fn revoke_an_attempt_that_its_coordinator_has_refused_as_busy() {
 
     refuse_attempt(&mut fixture, &first, BUSY);
 
-    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+    trade_first_attempt(fixture, attempts, delay_ms)
+}
+
+#[test]
+fn revoke_an_attempt_that_its_coordinator_has_refused_as_busy() {
+    assert!(!trade_busy_attempt(MAX_CANCELLATION_MS), "the cancelled order traded");
+}
+
+/// The venue misses the cancellation, and the revocation waits so that a client has no last look.
+#[test]
+#[should_panic(expected = "the cancelled order traded")]
+fn trade_no_refused_attempt_that_starts_half_a_second_after_its_cancellation() {
+    assert!(!trade_busy_attempt(500), "the cancelled order traded");
 }
 
 #[test]
@@ -125,7 +138,7 @@ fn revoke_an_unanswered_attempt_whose_repeat_needs_other_notes() {
     fixture.run_for(3_000);
     fixture.set_venues_paused(false);
 
-    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+    assert!(!trade_first_attempt(fixture, attempts, MAX_CANCELLATION_MS), "the cancelled order traded");
 }
 
 /// Refuses the first attempt of order "a" as busy, while "b" waits for the client's only note. Returns that attempt.
@@ -430,5 +443,5 @@ fn revoke_a_refused_attempt_from_a_checkpoint() {
     write_checkpoint(&mut fixture);
     fixture.simulation.restart_node(get_gateway(CLIENT));
 
-    assert!(!trade_first_attempt(fixture, attempts), "the cancelled order traded");
+    assert!(!trade_first_attempt(fixture, attempts, MAX_CANCELLATION_MS), "the cancelled order traded");
 }

@@ -9,6 +9,7 @@ mod cover_prices;
 mod credit;
 mod deadlines;
 mod dealer_funding;
+mod delay_bounds;
 mod dishonest_members;
 mod distributions;
 mod failed_matches;

@@ -166,6 +166,18 @@ fn sign_no_quote_for_a_late_request_after_a_disk_loss() {
 }
 
 #[test]
+#[should_panic(expected = "a declined request is quoted under another id")]
+fn sign_no_quote_for_a_declined_request_under_any_id_after_a_disk_loss() {
+    let (mut fixture, order) = create_signed_order();
+    assert_eq!(ask_dealer(&mut fixture, &order, 100, &[]), Ok(QuoteState::Declined(DeclineReason::Dealer)));
+    restart_gateway(&mut fixture, true);
+
+    let result = ask_dealer(&mut fixture, &order, 100, &["99.5"]);
+
+    assert_ne!(result, Ok(QuoteState::Sent), "a declined request is quoted under another id");
+}
+
+#[test]
 fn sign_no_quote_for_a_declined_request_after_a_crash_that_directly_follows_the_reply() {
     let (mut fixture, order) = create_signed_order();
     fixture.simulation.conditions.sync_delay_ms = 200..=200;
@@ -422,6 +434,11 @@ fn trade_a_short_lived_best_quote_although_a_rival_has_just_lost_its_disk() {
             fixture.simulation.set_message_filter(|_, envelope| {
                 envelope.peer != get_gateway(DEALERS[0]) || envelope.channel != Channel::GatewayRequest
             });
+            let start_ms = fixture.simulation.get_time_ms();
+            fixture.run_until(|fixture| fixture.count_trades() == 1);
+            let latency_ms = fixture.simulation.get_time_ms() - start_ms;
+            // The rival is waived once it has had no program for the quote timeout plus 4 s.
+            assert!(latency_ms < 5_500, "latency_ms {latency_ms} with lifetime_ms {lifetime_ms}");
         }
         fixture.wait_for_settlement("a", DEALER);
     }

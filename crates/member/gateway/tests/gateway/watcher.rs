@@ -209,6 +209,27 @@ fn spend_the_refund_of_a_false_claim_with_invalid_memos() {
 }
 
 #[test]
+#[should_panic(expected = "the order ended as Failed { failure: Unfunded")]
+fn trade_an_order_on_change_that_a_false_claim_with_invalid_memos_hides() {
+    let mut fixture = Fixture::new_funded(2);
+    let mut claim = create_false_claim(&mut fixture);
+    claim.instructions[0].trade.client_memo.0.fill(7);
+    claim.instructions[0].trade.dealer_memo.0.fill(7);
+    fixture.submit_batch(claim);
+    fixture.run_for(100);
+
+    fixture
+        .submit_order(&NewOrder {
+            lifetime_ms: Some(120_000),
+            ..create_order("b", 9 * MILLION, Mode::Proven)
+        })
+        .unwrap();
+
+    let state = fixture.wait_for_state("b", OrderStatus::is_final);
+    assert!(matches!(state, OrderState::Traded(_)), "the order ended as {state:?}");
+}
+
+#[test]
 fn report_a_challenged_claim_that_its_venue_defends() {
     let mut fixture = Fixture::new_funded(3);
     let nullifier =
