@@ -149,6 +149,16 @@ impl Backlog {
         });
     }
 
+    /// Returns whether each unfinished trade of the open batch has expired without an execution.
+    pub fn has_expired(&self, now_ms: u64, certified_time_ms: u64, entry: &Entry) -> bool {
+        let time_ms = entry.compute_time_ms(now_ms, certified_time_ms);
+        (entry.states.iter().zip(&entry.batch.get_manifest().trades))
+            .filter(|(state, _)| state.stage != TradeStage::Finished)
+            .all(|(_, trade)| {
+                trade.expiry_ms <= time_ms && !self.finished_trades.contains(&trade.trade_digest)
+            })
+    }
+
     /// Records a proposal of the leader of `term`, and counts its claims as in flight.
     pub fn record_proposal(&mut self, now_ms: u64, term: Term, proposal: &Proposal) {
         for part in &proposal.parts {

@@ -21,6 +21,8 @@ const MIN_TERM_MS: u64 = 50;
 /// An idle ledger has a block every 500 ms. Timeouts run on estimated time this far past the latest header, and then
 /// stop, so that neither the gaps between blocks lengthen a term nor a halt ends one.
 const MAX_HEADER_AGE_MS: u64 = 600;
+/// A batch that expires this long after its arrival counts against the leader. Short-lived quotes end before its timeout.
+const MIN_EXPIRED_AGE_MS: u64 = 1_000;
 
 impl InstructionCore {
     /// Returns the time of the next check, if there is anything to watch.
@@ -127,7 +129,7 @@ impl InstructionCore {
             return;
         }
         let mut batches = self.list_probed_batches();
-        batches.iter().for_each(|key| self.refresh_batch(now_ms, key));
+        batches.iter().for_each(|key| self.review_batch(now_ms, key));
         batches.retain(|key| !self.backlog.is_closed(key));
         for index in (0..VENUE_COMMITTEE_SIZE).filter(|index| *index != self.member_index) {
             let probe = Probe {
@@ -175,7 +177,24 @@ impl InstructionCore {
         }
     }
 
-    /// The leader is not at fault for leaving out a trade that has expired, has executed from another batch, or has no body.
+    /// Refreshes the batch. If it has expired after [`MIN_EXPIRED_AGE_MS`] of this term, the leader is penalized.
+    fn review_batch(&mut self, now_ms: u64, key: &BatchKey) {
+        let term = self.election.get_term();
+        let expired_entry = self.backlog.get_entry(key).filter(|entry| {
+            !self.backlog.is_closed(key)
+                && (entry.body.is_some() || entry.is_proposed_in(term.number))
+                && self.backlog.has_expired(now_ms, self.get_certified_time_ms(), entry)
+        });
+        if let Some(started) = expired_entry.map(|entry| entry.get_start_time(term))
+            && self.resume_ms.is_none()
+            && self.is_overdue(now_ms, started, MIN_EXPIRED_AGE_MS)
+        {
+            self.history.penalize_leader(now_ms);
+        }
+        self.refresh_batch(now_ms, key);
+    }
+
+    /// No trade that has expired, has executed from another batch, or has no body makes the leader time out.
     fn has_leader_timed_out(&mut self, now_ms: u64) -> bool {
         let term = self.election.get_term();
         let is_provable = |entry: &&Entry| entry.body.is_some() || entry.is_proposed_in(term.number);
@@ -185,7 +204,7 @@ impl InstructionCore {
             if !self.is_overdue(now_ms, started, self.history.get_timeout_ms()) {
                 return false;
             }
-            self.refresh_batch(now_ms, &key);
+            self.review_batch(now_ms, &key);
             if !self.backlog.is_closed(&key) {
                 return true;
             }

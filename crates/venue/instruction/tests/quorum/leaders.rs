@@ -112,6 +112,22 @@ fn take_over_in_the_usual_time_after_a_halt_has_expired_batches() {
 }
 
 #[test]
+fn take_over_from_a_leader_whose_batches_expire_before_its_timeout() {
+    let mut quorum = Quorum::start(Parameters::default());
+    drop_submissions(&mut quorum, |index| index == 0);
+
+    for _ in 0..3 {
+        quorum.network.expiry_ms =
+            quorum.committee.inspect_ledger(|ledger| ledger.get_header().ledger_time_ms) + 1_400;
+        let batch = quorum.create_batch(1);
+        quorum.send_batch(&batch);
+        quorum.simulation.run_for(3_000);
+    }
+
+    assert_eq!(quorum.count_trades(), (2, 0));
+}
+
+#[test]
 fn take_over_every_batch_of_a_leader_once_one_has_timed_out() {
     let mut quorum = Quorum::start(Parameters::default());
     let batch = quorum.create_batch(1);
