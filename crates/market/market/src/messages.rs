@@ -210,9 +210,6 @@ pub enum ToMember {
     /// To clients, by order digest, from each signer of an auction without a trade. It has synced the result, has signed
     /// no trade of the attempt, and will sign none. After five results, equal or not, the venue cannot certify a trade.
     Unmatched(Vec<(Digest, Unmatched)>),
-    /// To clients, as (order digest, dealer), from each signer of an auction: the dealer had the best quote and has signed
-    /// a shortfall. It may be repeated, and may arrive after the auction's result.
-    Shortfalls(Vec<(Digest, PublicKey)>),
     /// To the client, from a member that has seen two responses of one dealer. The recipient must verify it.
     Equivocation(Box<Equivocation>),
     /// The claims of a [`ToVenue::FetchDecisions`] for whose trades the sender has signed no decision.

@@ -128,6 +128,9 @@ pub const fn compute_time_budget_ms(quote_timeout_ms: u64, failed_count: u64) ->
 pub const UNCERTIFIED_HOLD_MS: u64 = MAX_WAIT_MS;
 /// After this time without a certificate, another member's waiting award takes a funded quote's notes.
 pub const PREEMPTION_DELAY_MS: u64 = 1_000;
+/// After this much ledger time in which a venue has settled no trade of a gateway's dealers, another venue's waiting award
+/// takes the notes of its certified trades.
+pub const STALLED_VENUE_MS: u64 = 2_000;
 /// An award that gets its notes within this time is funded before [`AWARD_TIMEOUT_MS`]. It covers one split.
 pub const TIMELY_FUNDING_MS: u64 = 500;
 /// The time between two checks of the held notes.
@@ -153,6 +156,7 @@ pub const BOUNDARY_PERIOD_MS: u64 = 600_000;
 
 const _: () = assert!(TIMELY_FUNDING_MS + HOLD_CHECK_INTERVAL_MS < AWARD_TIMEOUT_MS);
 const _: () = assert!(AWARD_TIMEOUT_MS <= PREEMPTION_DELAY_MS && PREEMPTION_DELAY_MS < UNCERTIFIED_HOLD_MS);
+const _: () = assert!(STALLED_VENUE_MS + ATTEMPT_GAP_MS + HOLD_CHECK_INTERVAL_MS < MAX_WAIT_MS);
 // An award whose dealer's own orders yield their notes is still funded within its attempt.
 const _: () = assert!(2 * AWARD_TIMEOUT_MS + HOLD_CHECK_INTERVAL_MS < MAX_WAIT_MS);
 const _: () = assert!(URGENT_ANSWER_PERCENT < NO_MATCH_DELAY_PERCENT && ANSWER_CATCH_UP_MS < REPORT_DELAY_MS);

@@ -1,10 +1,9 @@
-//! Excludes a counterparty whose matches keep failing.
+//! Excludes a client, or a decision node for one client, whose matches with a hosted dealer keep failing.
 //!
-//! Only refusals that no other member can cause are counted. A fault can still cause them, by delaying a split or a
-//! revocation, but those come in bursts or are few among a member's trades. So a burst counts as one refusal, and trades
-//! offset refusals. See `journal/auction-abuse.md`.
+//! A fault can cause such refusals, but those come in bursts or are few among a member's trades. So a burst counts as
+//! one refusal, and trades offset refusals. See `journal/auction-abuse.md` and `journal/suspicion.md`.
 
-use std::hash::Hash;
+use std::{cmp::Reverse, hash::Hash};
 
 use foldhash::HashMap;
 use vireo_market::timing::BURST_MS;
@@ -25,9 +24,8 @@ const DEBT_LIFETIME_MS: u64 = 3_600_000;
 struct AccountHistory {
     has_traded: bool,
     debt: u32,
-    /// `debt` at the start of the current burst, and what the burst's gravest refusal may add to that.
+    /// `debt` at the start of the current burst.
     initial_debt: u32,
-    burst_debt: u32,
     burst_end_ms: u64,
     exclusion_end_ms: u64,
 }
@@ -46,6 +44,15 @@ impl<K: Eq + Hash> RefusalHistory<K> {
         self.0.get(key).is_some_and(|history| now_ms < history.exclusion_end_ms)
     }
 
+    /// Ends the exclusions of `keys`, except the `count` that end last. Their debts remain.
+    pub fn retain_longest_exclusions(&mut self, keys: impl IntoIterator<Item = K>, count: usize) {
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_by_key(|key| Reverse(self.0.get(key).map(|history| history.exclusion_end_ms)));
+        for key in keys.into_iter().skip(count) {
+            self.0.entry(key).and_modify(|history| history.exclusion_end_ms = 0);
+        }
+    }
+
     pub fn record_trade(&mut self, key: K) {
         let history = self.0.entry(key).or_default();
         if !history.has_traded && history.debt <= MAX_DEBT {
@@ -57,40 +64,19 @@ impl<K: Eq + Hash> RefusalHistory<K> {
 
     /// Returns the duration of the exclusion that this refusal starts, if it starts one.
     pub fn record_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
-    }
-
-    /// Like [`Self::record_refusal`], and also counts the refusal of the same order that this one repeats.
-    pub fn record_repeated_refusal(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_debt(now_ms, key, 2 * BURST_DEBT, MAX_DEBT_WITHOUT_TRADE)
-    }
-
-    /// Like [`Self::record_refusal`], but with the whole tolerance before the first trade too, since correct dealers sell out.
-    pub fn record_shortfall(&mut self, now_ms: u64, key: K) -> Option<u64> {
-        self.add_debt(now_ms, key, BURST_DEBT, MAX_DEBT)
-    }
-
-    pub fn has_debt(&self, now_ms: u64, key: &K) -> bool {
-        self.0
-            .get(key)
-            .is_some_and(|history| history.debt > 0 && now_ms < history.burst_end_ms + DEBT_LIFETIME_MS)
-    }
-
-    fn add_debt(&mut self, now_ms: u64, key: K, debt: u32, max_debt_without_trade: u32) -> Option<u64> {
         let (history, mut exclusion_ms) = (self.0.entry(key).or_default(), None);
         if now_ms >= history.burst_end_ms + DEBT_LIFETIME_MS {
             history.debt = 0;
         }
         if now_ms >= history.burst_end_ms {
-            let max_debt = if history.has_traded { MAX_DEBT } else { max_debt_without_trade };
+            let max_debt = if history.has_traded { MAX_DEBT } else { MAX_DEBT_WITHOUT_TRADE };
             exclusion_ms = (history.debt.checked_sub(max_debt))
                 .map(|excess| MIN_EXCLUSION_MS << MAX_DOUBLING_COUNT.min(excess / BURST_DEBT));
             history.exclusion_end_ms = history.exclusion_end_ms.max(now_ms + exclusion_ms.unwrap_or(0));
-            (history.initial_debt, history.burst_debt) = (history.debt, 0);
+            history.initial_debt = history.debt;
             history.burst_end_ms = now_ms + BURST_MS;
         }
-        history.burst_debt = history.burst_debt.max(debt);
-        history.debt = (history.initial_debt + history.burst_debt).min(history.debt + debt);
+        history.debt = history.debt.min(history.initial_debt) + BURST_DEBT;
         exclusion_ms
     }
 }

@@ -177,9 +177,8 @@ fn keep_the_best_dealer_whose_second_failed_match_follows_from_a_long_halt() {
     [900_529, 900_554, 901_789].into_iter().for_each(|seed| check_report(&run_seed(seed)));
 }
 
-/// Three gateways lose disks while two members of each venue committee lie. The cause is not traced.
+/// A client's gateway returns on a disk that lacks the cancellation of its attempt.
 #[test]
-#[should_panic(expected = "order-2-5 failed as QuoteTimeout")]
 fn trade_every_tradable_order_beside_lost_gateway_disks_and_lying_venue_members() {
     check_report(&run_seed(9_300_941));
 }

@@ -21,7 +21,7 @@ use crate::{
     log_entry::LogEntry,
     missed_notices::MissedNotices,
     no_trades::{NoTrade, NoTrades},
-    notices::{report_covers, report_no_trades, report_shortfalls},
+    notices::{report_covers, report_no_trades},
     peer::PeerMessage,
     store::Store,
     wins::WinReports,
@@ -140,7 +140,6 @@ impl Endorser {
         batch: VerifiedBatch,
     ) {
         let VerifiedBatch { auctions, trades, trade_terms, sealed, root, .. } = batch;
-        report_shortfalls(context, &auctions);
         for dealer in auctions.iter().flat_map(|verified| &verified.shortfall_dealers) {
             if let Some(gateway) = context.committee.find_gateway(dealer) {
                 self.wins.record_shortfall(context.now_ms, gateway);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use vireo_crypto::PublicKey;
 use vireo_market::{Quote, Request, Response, messages::Award};
-use vireo_protocol::limits::DECISION_WEAK_QUORUM;
+use vireo_protocol::{VenueId, limits::DECISION_WEAK_QUORUM};
 use vireo_wallet::GroupId;
 
 use super::{
@@ -75,7 +75,7 @@ impl Dealers {
             }
             (QuoteAction::RenewFunding, _) if open.get_order().is_netted => self.send_funding(key, sender),
             (QuoteAction::ReserveNotes, _) => {
-                let (award, related_ids) = self.create_award_terms(key, sender);
+                let (award, related_ids) = self.create_award_terms(key, sender, node.venue);
                 let Context { accounts, now_ms, rng, .. } = context;
                 let id = self.reservations.reserve_notes(accounts, *now_ms, award, related_ids, rng);
                 self.quotes[&key].reservation = Some(id);
@@ -142,13 +142,16 @@ impl Dealers {
         &self,
         key: QuoteKey,
         member: PublicKey,
+        venue: VenueId,
     ) -> (AwardTerms, SmallVec<[ReservationId; 1]>) {
         let open = &self.quotes[&key];
         let legs = open.get_quote().and_then(|quote| open.compute_legs(&quote.prices));
         let legs = legs.expect("only a quote whose cash is in range is signed");
         let attempts = self.quotes.list_attempts(key.1, open.order_alias);
         let related_ids = attempts.iter().filter_map(|other| self.quotes[other].reservation).collect();
-        (AwardTerms { order_digest: key.0, pair: open.get_pair(key.1), member, legs }, related_ids)
+        let was_refused = attempts.iter().any(|other| self.quotes[other].get_stage() == Stage::Refused);
+        let pair = open.get_pair(key.1);
+        (AwardTerms { order_digest: key.0, pair, member, venue, legs, was_refused }, related_ids)
     }
 
     /// Handles the allocator's answer to an award. `inputs` is empty for a shortfall.
@@ -171,7 +174,7 @@ impl Dealers {
                 // The venue's reports may not have reached a gateway without its lease.
                 FundingAction::CountFailedMatch(..) if self.is_fenced => {}
                 FundingAction::CountFailedMatch(member, pair) => {
-                    self.client_limits.record_failed_award(context.now_ms, member, pair)
+                    self.client_limits.record_failed_award(context, member, pair)
                 }
                 FundingAction::YieldNotes(holding, holders) => self.starved_assets.push((holding, holders)),
             }

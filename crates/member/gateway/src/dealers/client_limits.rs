@@ -20,6 +20,8 @@ pub(super) const DECLINE_BUDGET: Budget = Budget { capacity: 2_000, period_ms: U
 const MAX_BOUNDARY_REQUESTS: usize = 4;
 /// Past this count, the oldest nullifier that the ledger has refused as a duplicate is dropped.
 const MAX_DUPLICATE_NULLIFIERS: usize = 1 << 16;
+/// How many members of one venue may get no response for one client. A venue tolerates that many faulty ones.
+const MAX_EXCLUDED_MEMBERS: usize = DECISION_WEAK_QUORUM - 1;
 
 /// A hosted dealer and the account of a client.
 pub(super) type Pair = (AccountIndex, PublicKey);
@@ -73,16 +75,9 @@ fn compute_lines_digest(lines: &[RequestLine]) -> Digest {
 }
 
 impl ClientLimits {
-    /// Returns whether the client's matches keep failing: on the ledger, or at so many members of one venue that one of
-    /// them is correct.
+    /// Returns whether the ledger keeps refusing the client's matches.
     pub fn is_excluded(&self, context: &Context, pair: Pair) -> bool {
-        let is_excluded_at = |members: &[PublicKey]| {
-            members.iter().filter(|member| self.is_member_excluded(context.now_ms, **member, pair)).count()
-                >= DECISION_WEAK_QUORUM
-        };
         self.refusals.is_excluded(context.now_ms, &pair)
-            || (self.failed_award_clients.contains(&pair)
-                && context.configuration.venues.iter().any(|venue| is_excluded_at(&venue.decision_nodes)))
     }
 
     /// Returns whether the decision node `member` gets no response for this client.
@@ -223,12 +218,18 @@ impl ClientLimits {
 
     /// Records an award of `member` that has held the dealer's notes, and has led to no trade.
     ///
-    /// The client or the member may be the cause, so an exclusion covers only the two together.
-    pub fn record_failed_award(&mut self, now_ms: u64, member: PublicKey, pair: Pair) {
+    /// The client or the member may be the cause, so an exclusion covers only the two together. So may a failed venue, so all
+    /// but [`MAX_EXCLUDED_MEMBERS`] of a venue still get responses, and an exclusion costs the client only time.
+    pub fn record_failed_award(&mut self, context: &Context, member: PublicKey, pair: Pair) {
         self.distrust_client(pair);
         self.failed_award_clients.insert(pair);
-        if let Some(exclusion_ms) = self.failed_awards.record_refusal(now_ms, (member, pair)) {
+        if let Some(exclusion_ms) = self.failed_awards.record_refusal(context.now_ms, (member, pair)) {
             tracing::warn!(%member, client = %pair.1, exclusion_ms, "ignoring a decision node whose awards do not trade");
+            let venues = context.configuration.venues.iter();
+            for venue in venues.filter(|venue| venue.decision_nodes.contains(&member)) {
+                let keys = venue.decision_nodes.map(|member| (member, pair));
+                self.failed_awards.retain_longest_exclusions(keys, MAX_EXCLUDED_MEMBERS);
+            }
         }
     }
 

@@ -117,7 +117,7 @@ impl Dealers {
             && open.funded.is_some()
             && !self.is_fenced
         {
-            self.client_limits.record_failed_award(context.now_ms, member, open.get_pair(key.1));
+            self.client_limits.record_failed_award(context, member, open.get_pair(key.1));
         }
         if self.list_holding_quotes(key.1, &hold.holder).is_empty() {
             context.credit.release_reservation(key.1, &hold.holder);

@@ -1,7 +1,8 @@
 //! Reserves a dealer's notes for its awards. No other code of a dealer uses the allocator.
 //!
 //! One reservation serves the attempts at an order, since the ledger honours one at most. It ends with the last of their
-//! quotes. A lying coordinator can award any quote, so notes are held for long only once the trade is certified.
+//! quotes. A lying coordinator can award any quote, so notes are held for long only once the trade is certified,
+//! and only while its venue settles trades. An order that has lost its notes gets exact ones, which no other award needs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +10,10 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::timing::{
-    AWARD_TIMEOUT_MS, HOLD_CHECK_INTERVAL_MS, PREEMPTION_DELAY_MS, TIMELY_FUNDING_MS, UNCERTIFIED_HOLD_MS,
+    AWARD_TIMEOUT_MS, HOLD_CHECK_INTERVAL_MS, PREEMPTION_DELAY_MS, STALLED_VENUE_MS, TIMELY_FUNDING_MS,
+    UNCERTIFIED_HOLD_MS,
 };
-use vireo_protocol::{AssetId, list_input_assets};
+use vireo_protocol::{AssetId, VenueId, list_input_assets};
 use vireo_wallet::{GroupId, Need};
 
 use super::client_limits::Pair;
@@ -26,8 +28,11 @@ pub(super) struct AwardTerms {
     pub pair: Pair,
     /// The decision node that has sent the award.
     pub member: PublicKey,
+    pub venue: VenueId,
     /// The amount of each asset that the dealer delivers.
     pub legs: Vec<(AssetId, u64)>,
+    /// Whether the ledger has refused the dealer's trade of another attempt at the order.
+    pub was_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,10 +55,12 @@ enum Hold {
         since_ms: u64,
         is_timely: bool,
     },
-    /// No certificate has arrived in time.
+    /// No certificate has arrived in time, or the venue has stalled after it.
     Released,
     /// `has_blocked` is whether the notes have since kept another request from being quoted or funded.
     Certified {
+        /// That of the certificate, or of a later attempt's award.
+        ledger_time_ms: u64,
         has_blocked: bool,
     },
     /// An earlier process has funded the quote, and may have seen its certificate.
@@ -66,6 +73,7 @@ struct Reservation {
     pair: Pair,
     /// The latest decision node to award one of the quotes.
     member: PublicKey,
+    venue: VenueId,
     /// Whether three members have awarded it. While it waits, it then preempts the holds of `member` too.
     is_confirmed: bool,
     legs: Vec<(AssetId, u64)>,
@@ -100,6 +108,10 @@ pub(super) struct Reservations {
     reservations: BTreeMap<ReservationId, Reservation>,
     next_id: ReservationId,
     next_check_ms: u64,
+    /// The time up to which the gateway has read the ledger.
+    ledger_time_ms: u64,
+    /// The ledger time at which each venue has last settled a trade that had held notes.
+    progress_times_ms: BTreeMap<VenueId, u64>,
     /// The holdings whose certified trades have caused a decline or a shortfall since the last check.
     exhausted_holdings: BTreeSet<Holding>,
     actions: Vec<FundingAction>,
@@ -196,30 +208,40 @@ impl Reservations {
         accounts: &mut Accounts,
         now_ms: u64,
         award: AwardTerms,
-        related_ids: impl IntoIterator<Item = ReservationId>,
+        related_ids: SmallVec<[ReservationId; 1]>,
         rng: &mut impl Rng,
     ) -> ReservationId {
         let can_serve = |id: &ReservationId| {
             self.reservations.get(id).is_some_and(|related| related.can_serve(accounts, &award.legs))
         };
-        if let Some(id) = related_ids.into_iter().find(can_serve) {
+        if let Some(id) = related_ids.iter().copied().find(can_serve) {
             let reservation = self.reservations.get_mut(&id).expect("the reservation was just found");
             reservation.attempts.push(award.order_digest);
-            reservation.member = award.member;
+            (reservation.member, reservation.venue) = (award.member, award.venue);
             if !reservation.inputs.is_empty() {
                 let (attempts, inputs) = ([award.order_digest].into(), reservation.inputs.clone());
                 self.actions.push(FundingAction::Sign { dealer: award.pair.0, attempts, inputs });
             }
-            if matches!(reservation.hold, Hold::Uncertified { .. }) {
-                reservation.hold = Hold::Signing { awarded_ms: now_ms };
+            match &mut reservation.hold {
+                Hold::Uncertified { .. } => reservation.hold = Hold::Signing { awarded_ms: now_ms },
+                Hold::Certified { ledger_time_ms, .. } => *ledger_time_ms = self.ledger_time_ms,
+                _ => {}
             }
             return id;
         }
         // Two dealers that wait for each other's orders must not both yield.
         let yield_ms = now_ms + AWARD_TIMEOUT_MS + rng.random_range(0..AWARD_TIMEOUT_MS);
         let (dealer, needs) = (award.pair.0, list_needs(&award.legs));
+        let has_lost_notes = award.was_refused
+            || (related_ids.iter().filter_map(|id| self.reservations.get(id)))
+                .any(|related| matches!(related.hold, Hold::Preempted { .. } | Hold::Released));
         let id = self.insert_reservation(award, Vec::new(), Hold::Waiting { since_ms: now_ms, yield_ms });
-        if accounts.update_allocator(dealer).request_for_award(Holder::Quote(id), &needs).is_err() {
+        let allocator = accounts.update_allocator(dealer);
+        let result = match has_lost_notes {
+            true => allocator.request_exact_notes(Holder::Quote(id), &needs),
+            false => allocator.request_for_award(Holder::Quote(id), &needs),
+        };
+        if result.is_err() {
             self.handle_allocation(id, Vec::new());
         }
         id
@@ -249,12 +271,12 @@ impl Reservations {
     }
 
     fn insert_reservation(&mut self, award: AwardTerms, inputs: Vec<GroupId>, hold: Hold) -> ReservationId {
-        let AwardTerms { order_digest, pair, member, legs } = award;
+        let AwardTerms { order_digest, pair, member, venue, legs, .. } = award;
         self.next_id += 1;
         let attempts = [order_digest].into();
         self.reservations.insert(
             self.next_id,
-            Reservation { pair, member, is_confirmed: false, legs, attempts, inputs, hold },
+            Reservation { pair, member, venue, is_confirmed: false, legs, attempts, inputs, hold },
         );
         self.next_id
     }
@@ -289,7 +311,9 @@ impl Reservations {
         self.reservations.entry(id).and_modify(|reservation| reservation.is_confirmed = true);
     }
 
-    /// Handles a further award of a funded quote. Returns whether its notes are held, so that it may be sent again.
+    /// Handles a further award of a funded quote. Returns whether it may be sent again, since no other holder has its notes.
+    ///
+    /// If they are spent, the ledger's refusal makes the client repeat the order at once. Silence would get the dealer waived.
     pub fn renew_hold(
         &mut self,
         accounts: &mut Accounts,
@@ -301,7 +325,7 @@ impl Reservations {
         let is_renewed = match reservation.hold {
             Hold::Uncertified { .. } => is_new_member,
             Hold::Preempted { .. } | Hold::Released if !reservation.restore_inputs(accounts, id) => {
-                return false;
+                return !accounts[reservation.pair.0].get_funds().are_on_ledger(&reservation.inputs);
             }
             Hold::Preempted { .. } | Hold::Released => true,
             Hold::Waiting { .. } | Hold::Signing { .. } | Hold::Certified { .. } | Hold::Restored { .. } => {
@@ -324,7 +348,9 @@ impl Reservations {
                 return reservation.hold = Hold::Released;
             }
             Hold::Released if !reservation.restore_inputs(accounts, id) => return,
-            _ => reservation.hold = Hold::Certified { has_blocked: false },
+            _ => {
+                reservation.hold = Hold::Certified { ledger_time_ms: self.ledger_time_ms, has_blocked: false }
+            }
         }
         if is_expected {
             accounts.update_allocator(reservation.pair.0).record_certificate(Holder::Quote(id));
@@ -340,13 +366,16 @@ impl Reservations {
         ending: Ending,
     ) {
         let Some(reservation) = self.reservations.get_mut(&id) else { return };
-        let (Reservation { pair, member, hold, .. }, holder) = (&*reservation, Holder::Quote(id));
+        let (Reservation { pair, member, venue, hold, .. }, holder) = (&*reservation, Holder::Quote(id));
         let allocator = accounts.update_allocator(pair.0);
         match (ending, hold) {
-            (Ending::Expiry, Hold::Certified { has_blocked: true }) => {
+            (Ending::Expiry, Hold::Certified { has_blocked: true, .. }) => {
                 self.actions.push(FundingAction::CountFailedMatch(*member, *pair))
             }
             (Ending::Expiry, Hold::Certified { .. }) => self.actions.push(FundingAction::Distrust(*pair)),
+            (Ending::Other, Hold::Certified { .. }) => {
+                _ = self.progress_times_ms.insert(*venue, self.ledger_time_ms)
+            }
             _ => {}
         }
         reservation.attempts.retain(|attempt| *attempt != order_digest);
@@ -357,13 +386,15 @@ impl Reservations {
     }
 
     /// Frees the notes that lack a certificate for too long, and those that a waiting award may preempt.
-    pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64) {
+    pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64, ledger_time_ms: u64) {
+        self.ledger_time_ms = ledger_time_ms;
         let Some(lateness_ms) = now_ms.checked_sub(self.next_check_ms) else { return };
         let previous_check_ms = self.next_check_ms.saturating_sub(HOLD_CHECK_INTERVAL_MS);
         self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
         // A gateway that has missed its timer has yet to read the reports that have arrived since its previous check.
         let now_ms = if lateness_ms > HOLD_CHECK_INTERVAL_MS { previous_check_ms } else { now_ms };
         let waiting_members = self.check_waiting_awards(now_ms);
+        let waiting_venues = self.find_waiting_venues();
         let exhausted_holdings = std::mem::take(&mut self.exhausted_holdings);
         let mut preempted_sources = BTreeSet::new();
         for (&id, reservation) in &mut self.reservations {
@@ -375,6 +406,15 @@ impl Reservations {
             };
             let is_blocking =
                 |holding| waiting_members.contains_key(&holding) || exhausted_holdings.contains(&holding);
+            let is_venue_stalled = |since_ms: u64| {
+                let progress_ms = self.progress_times_ms.get(&reservation.venue).copied().unwrap_or(0);
+                ledger_time_ms >= since_ms.max(progress_ms) + STALLED_VENUE_MS
+            };
+            let is_awaited_elsewhere = |holding| {
+                waiting_venues
+                    .get(&holding)
+                    .is_some_and(|venues| venues.iter().any(|venue| *venue != reservation.venue))
+            };
             reservation.hold = match reservation.hold {
                 Hold::Uncertified { since_ms, is_timely } | Hold::Preempted { since_ms, is_timely }
                     if now_ms >= since_ms + UNCERTIFIED_HOLD_MS =>
@@ -394,8 +434,17 @@ impl Reservations {
                 {
                     Hold::Released
                 }
-                Hold::Certified { has_blocked: false } if reservation.list_holdings().any(is_blocking) => {
-                    reservation.hold = Hold::Certified { has_blocked: true };
+                Hold::Certified { ledger_time_ms: since_ms, .. }
+                    if is_venue_stalled(since_ms)
+                        && reservation.list_holdings().any(is_awaited_elsewhere) =>
+                {
+                    self.actions.push(FundingAction::Distrust(reservation.pair));
+                    Hold::Released
+                }
+                Hold::Certified { ledger_time_ms, has_blocked: false }
+                    if reservation.list_holdings().any(is_blocking) =>
+                {
+                    reservation.hold = Hold::Certified { ledger_time_ms, has_blocked: true };
                     continue;
                 }
                 _ => continue,
@@ -403,6 +452,19 @@ impl Reservations {
             accounts.update_allocator(reservation.pair.0).release(Holder::Quote(id));
         }
         self.requeue_awards(accounts, &preempted_sources);
+    }
+
+    /// Returns the venues whose confirmed awards wait for each holding.
+    fn find_waiting_venues(&self) -> BTreeMap<Holding, BTreeSet<VenueId>> {
+        let mut venues = BTreeMap::<_, BTreeSet<_>>::new();
+        for reservation in self.reservations.values() {
+            if reservation.is_confirmed && matches!(reservation.hold, Hold::Waiting { .. }) {
+                reservation
+                    .list_holdings()
+                    .for_each(|holding| _ = venues.entry(holding).or_default().insert(reservation.venue));
+            }
+        }
+        venues
     }
 
     /// Returns the members whose awards have waited for each holding for longer than a split takes, with `None` for a

@@ -130,7 +130,8 @@ impl Dealers {
         }
         self.client_limits.count_ended_requests(context);
         self.spawn_verification_jobs(context);
-        self.reservations.check_holds(&mut context.accounts, context.now_ms);
+        let ledger_time_ms = context.complete.map_or(0, |complete| complete.ledger_time_ms);
+        self.reservations.check_holds(&mut context.accounts, context.now_ms, ledger_time_ms);
         self.apply_funding_actions(context);
     }
 

@@ -196,7 +196,8 @@ impl Dealers {
             }
             let funded = self.quotes[&key].funded.clone().expect("a funded quote has a record");
             // No member is known, and a restored hold counts against none.
-            let (award, related_ids) = self.create_award_terms(key, funded.dealer);
+            let (award, related_ids) =
+                self.create_award_terms(key, funded.dealer, self.quotes[&key].get_order().venues[0]);
             let id = self.reservations.restore_notes(
                 &mut context.accounts,
                 context.now_ms,

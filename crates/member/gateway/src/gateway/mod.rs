@@ -309,7 +309,6 @@ impl GatewayCore {
             }
             ToMember::Unmatched(results) => orders.handle_no_trade(context, sender, results),
             ToMember::Overdue(reports) => orders.handle_overdue(context, sender, reports),
-            ToMember::Shortfalls(shortfalls) => orders.handle_shortfalls(context, sender, shortfalls),
             ToMember::Equivocation(proof) => orders.handle_equivocation(context, sender, &proof),
             ToMember::Requests(requests) => {
                 context.venues.record_request(context.now_ms, sender.venue);

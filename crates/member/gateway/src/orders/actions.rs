@@ -9,7 +9,6 @@ use vireo_protocol::{Nullifier, VenueId};
 use super::{
     OpenOrder, Orders,
     dealer_health::DealerHealth,
-    exclusions::Exclusion,
     history::Conditions,
     order_state::{Action, LinkStatus, Phase, Progress},
 };
@@ -64,10 +63,6 @@ fn move_entry(
     }
 }
 
-pub(super) fn log_exclusion((dealer, exclusion_ms): Exclusion) {
-    tracing::warn!(%dealer, exclusion_ms, "leaving out a dealer whose matches keep failing");
-}
-
 impl Orders {
     pub(super) fn create_conditions(&self, context: &Context, order: &OpenOrder) -> Conditions {
         let (now_ms, ledger_time_ms) = (context.now_ms, context.estimate_ledger_time_ms());
@@ -83,7 +78,6 @@ impl Orders {
                     .is_some_and(|overload_ms| self.admission.may_hide_overload(now_ms, overload_ms)),
             was_overload_confirmed: self.admission.was_ledger_overloaded(now_ms)
                 || context.venues.is_overload_confirmed(now_ms),
-            was_overloaded: self.admission.was_ledger_overloaded(now_ms) || venue_overload_ms.is_some(),
             is_halted: self.admission.is_stalled(now_ms),
             halt_end_ms: self.admission.stall_end_ms,
             is_ledger_delayed: self.block_rate.is_ledger_delayed(now_ms),
@@ -236,17 +230,6 @@ impl Orders {
                 context.venues.get_venue_health(venue).record_failure(now_ms)
             }
             Action::CountOutcome(venue) => self.admission.count_outcome(now_ms, venue),
-            // A dealer that is frozen after its quote can split no note for its award.
-            Action::CountFailedMatch { dealer, .. } | Action::CountShortfall(dealer, _)
-                if context.is_frozen(&dealer) => {}
-            Action::CountFailedMatch { dealer, is_repeated } => self
-                .exclusions
-                .record_failed_match(now_ms, dealer, is_repeated)
-                .into_iter()
-                .for_each(log_exclusion),
-            Action::CountShortfall(dealer, assets) => {
-                self.exclusions.record_shortfall(now_ms, dealer, assets)
-            }
         }
     }
 }

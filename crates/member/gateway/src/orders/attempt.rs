@@ -136,45 +136,17 @@ pub(super) struct DealerReports {
     pub first_report_ms: Option<u64>,
     pub overdue: Tally,
     pub unfunded_awards: Tally,
-    pub shortfalls: Tally,
+    pub expired_responses: Tally,
+    /// The winning quotes that have expired, and the responses that have without a late rival.
     pub expiries: Tally,
-    /// The dealers that the coordinator has still reported after the quote timeout, so that they have delayed any award.
-    delaying_dealers: DealerMask,
-    /// The awards that the coordinator has reported as overdue once, and twice.
-    overdue_awards: [DealerMask; 2],
     /// The overdue dealers that five members have reported, for this attempt or during it.
     pub confirmed_dealers: DealerMask,
     pub waived_dealers: DealerMask,
-    /// The dealers whose failed match in this attempt has been counted.
-    pub counted_dealers: DealerMask,
     /// Whether all members have been asked to coordinate the attempt.
     pub is_probed: bool,
 }
 
 impl DealerReports {
-    /// `is_late` is false for the report at the quote timeout, which names silent dealers that are then waived.
-    pub fn add_coordinator_report(&mut self, report: &OverdueReport, is_late: bool) {
-        self.delaying_dealers |= if is_late { report.dealers } else { 0 };
-        if report.is_awarded {
-            let [once, twice] = self.overdue_awards;
-            self.overdue_awards = [once | report.dealers, twice | (once & report.dealers)];
-        }
-    }
-
-    /// Returns those of `dealers` whose awards a rival's delay may have left under the award timeout before their
-    /// deadlines. A second report shows that the quote has outlasted that timeout.
-    pub fn find_curtailed_awards(&self, dealers: DealerMask) -> DealerMask {
-        // Once a quorum has seen the award, a coordinator's word about a rival is not enough, or a liar could shield the dealer.
-        let list_delaying_dealers = |dealer| match self.unfunded_awards.find_dealers(DECISION_QUORUM) & dealer
-        {
-            0 => self.delaying_dealers,
-            _ => self.delaying_dealers & self.overdue.find_dealers(DECISION_WEAK_QUORUM),
-        };
-        split_mask(dealers & !self.overdue_awards[1])
-            .filter(|&dealer| list_delaying_dealers(dealer) & !dealer != 0)
-            .sum()
-    }
-
     /// Returns the dealers that some coordinator still waits for, and those of them that hold an award.
     pub fn find_awaited_dealers(&self, now_ms: u64) -> (DealerMask, DealerMask) {
         let reports =

@@ -36,8 +36,7 @@ pub(super) struct Wait {
     pub is_confirmed: bool,
     /// Whether the dealer has the best quote and holds the award, for which its notes may wait on a slow ledger.
     pub is_awarded: bool,
-    /// Whether the dealer holds the award, and under five members have reported that. A waiver would then end the
-    /// auction before the ignored award can be counted.
+    /// Whether the dealer holds the award, and under five members have reported that. It may then never have got the award.
     pub is_award_unconfirmed: bool,
     /// Whether earlier attempts have shown that a wait makes the other responses expire.
     pub do_responses_expire: bool,
@@ -53,8 +52,9 @@ struct DealerRecord {
     overdue_reports: BTreeMap<DecisionNode, u64>,
     /// When each member has last listed the dealer as silent, and the duration that it has stated.
     silence_reports: BTreeMap<DecisionNode, (u64, u64)>,
-    /// When each leader has last reported that an award of the dealer expired.
-    expired_awards: BTreeMap<DecisionNode, u64>,
+    /// Whether an order has repeated its auction for the dealer in vain, and the dealer has not traded since. A correct
+    /// dealer can be suspected, so this removes only repeats. See `journal/suspicion.md`.
+    is_suspected: bool,
     /// The used part of [`WAIT_BUDGET_MS`] at `charged_until_ms`.
     charged_ms: u64,
     charged_until_ms: u64,
@@ -121,12 +121,16 @@ impl DealerHealth {
         }
     }
 
-    /// Records that an award of `leader` has expired without a funding. Returns whether a correct leader has seen that.
-    pub fn record_expired_award(&mut self, now_ms: u64, leader: DecisionNode, dealer: PublicKey) -> bool {
-        let reports = &mut self.records.entry(dealer).or_default().expired_awards;
-        reports.insert(leader, now_ms);
-        reports.retain(|_, time_ms| now_ms < *time_ms + REPORT_LIFETIME_MS);
-        reports.keys().filter(|member| member.venue == leader.venue).count() >= DECISION_WEAK_QUORUM
+    pub fn set_suspected(&mut self, dealer: PublicKey, is_suspected: bool) {
+        let record = self.records.entry(dealer).or_default();
+        if is_suspected && !record.is_suspected {
+            tracing::warn!(%dealer, "repeating fewer auctions for a dealer whose best quotes do not trade");
+        }
+        record.is_suspected = is_suspected;
+    }
+
+    pub fn is_suspected(&self, dealer: &PublicKey) -> bool {
+        self.records.get(dealer).is_some_and(|record| record.is_suspected)
     }
 
     /// Replaces the list of `sender`. Returns whether it confirms a dealer as silent.
@@ -209,10 +213,11 @@ impl DealerHealth {
             (is_budget_spent && self.is_only_late_dealer(now_ms, dealer))
                 .then_some(wait.timeout_ms + FREE_WAIT_MS)
         } else {
+            let is_suspects_award = record.is_suspected && wait.is_awarded && !wait.is_award_unconfirmed;
             [
                 wait.do_responses_expire.then_some(0),
                 (is_budget_spent && !wait.is_award_unconfirmed).then_some(wait.timeout_ms + FREE_WAIT_MS),
-                wait.is_last_attempt.then(|| match wait.is_awarded {
+                (wait.is_last_attempt || is_suspects_award).then(|| match wait.is_awarded {
                     true => (wait.timeout_ms + MAX_WAIT_MS)
                         .min(wait.expiry_ms.saturating_sub(MIN_SETTLEMENT_MS + WAIVER_MARGIN_MS)),
                     false => wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS),

@@ -1,7 +1,7 @@
 //! What an order is funded with. It depends on no quote, so a dealer can neither raise it nor show through it.
 
 use vireo_market::{DecimalError, InstrumentId, MAX_AMOUNT, Market, convert_rate_to_price, find_pair_id};
-use vireo_protocol::{AssetId, Party, Side, list_input_assets};
+use vireo_protocol::{Party, Side, list_input_assets};
 use vireo_prover::Funding;
 use vireo_wallet::Need;
 
@@ -43,12 +43,6 @@ pub(super) fn compute_needs(market: &Market, order: &NewOrder, prices: &[u64]) -
         }
     }
     needs
-}
-
-/// Returns the assets that a dealer delivers in a valid `order`.
-pub(super) fn list_dealer_assets(market: &Market, order: &NewOrder) -> Vec<AssetId> {
-    let lines = order.lines.iter().filter_map(|line| market.get_line_assets(&line.instrument, line.side));
-    lines.map(|assets| assets.select_leg(Party::Dealer, (), ()).0).collect()
 }
 
 /// Returns whether `funding` pays for a valid `order` at its reference prices, or at `limits` where those are lower.

@@ -13,7 +13,7 @@ use vireo_market::{
 };
 use vireo_protocol::{Header, Nullifier};
 
-use super::{Orders, block_rate::BlockRate, history::MAX_FAILED_MATCHES, order_state::Phase};
+use super::{Orders, block_rate::BlockRate, history::MIN_FAILED_MATCHES, order_state::Phase};
 use crate::{
     api::{Failure, MAX_LIFETIME_MS, NewOrder, get_max_lease_duration_ms},
     clock::MAX_DRIFT_MS,
@@ -30,7 +30,7 @@ const UNKNOWN_DEADLINE_MS: u64 = u64::MAX;
 impl NewOrder {
     /// Returns `lifetime_ms` or its default, which is enough for a trade despite one dishonest dealer.
     pub fn get_lifetime_ms(&self, market: &Market) -> u64 {
-        let default_ms = compute_time_budget_ms(market.quote_timeout_ms, MAX_FAILED_MATCHES as u64);
+        let default_ms = compute_time_budget_ms(market.quote_timeout_ms, MIN_FAILED_MATCHES as u64);
         self.lifetime_ms.unwrap_or(default_ms.min(MAX_LIFETIME_MS))
     }
 

@@ -14,7 +14,6 @@ mod dealer_health;
 mod dealer_queues;
 mod dealer_windows;
 mod ending;
-mod exclusions;
 mod funding;
 mod history;
 mod lifetime;
@@ -35,12 +34,11 @@ use std::{
     sync::Arc,
 };
 
-use actions::{IndexKeys, log_exclusion};
+use actions::IndexKeys;
 use admission::Admission;
 use block_rate::BlockRate;
 use dealer_health::DealerHealth;
 use dealer_queues::WindowSlot;
-use exclusions::DealerExclusions;
 use foldhash::HashMap;
 use lifetime::AttemptBounds;
 use order_state::{Phase, Progress};
@@ -154,7 +152,6 @@ pub(crate) struct Orders {
     next_renewal_ms: u64,
     admission: Admission,
     dealer_health: DealerHealth,
-    exclusions: DealerExclusions,
     block_rate: BlockRate,
     /// The Unix time at which this process last applied a correction of each bond's coupon rate or maturity date.
     correction_times_ms: BTreeMap<InstrumentId, u64>,
@@ -256,7 +253,6 @@ impl Orders {
         let now_ms = context.now_ms;
         self.dealer_health.windows.advance(now_ms, context.market.quote_timeout_ms);
         self.expire_orders(context);
-        self.exclusions.advance(now_ms).into_iter().for_each(log_exclusion);
         while let Some(&(_, nullifier)) = self.timers.first().filter(|(due_ms, _)| *due_ms <= now_ms) {
             self.update_order(context, nullifier, |progress, inputs| {
                 if !matches!(progress.phase, Phase::Auctioning { .. }) {

@@ -21,7 +21,7 @@ use vireo_market::{
     DealerMask, Order,
     timing::{BACKOFF_STEP_MS, CREDIT_TIMEOUT_MS, MATCH_GRACE_MS, MAX_BACKOFF_MS, MIN_REVOCATION_MS},
 };
-use vireo_protocol::{AssetId, VenueId};
+use vireo_protocol::VenueId;
 use vireo_wallet::GroupId;
 
 use super::{
@@ -147,12 +147,6 @@ pub(super) enum Action {
     },
     /// The venue has completed an attempt that will not reach the ledger, which earns it a credit.
     CountOutcome(VenueId),
-    CountFailedMatch {
-        dealer: PublicKey,
-        is_repeated: bool,
-    },
-    /// The dealer has signed a shortfall for an order in which it would deliver these assets.
-    CountShortfall(PublicKey, Vec<AssetId>),
 }
 
 /// What the link to a venue knows of one attempt.

@@ -9,10 +9,7 @@ use vireo_market::{
         OUTCOME_TIMEOUT_MS, REQUIRED_QUOTE_MARGIN_MS, RESTART_WAIT_MS,
     },
 };
-use vireo_protocol::{
-    Party, Refusal, VenueId,
-    limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM},
-};
+use vireo_protocol::{Refusal, VenueId, limits::DECISION_WEAK_QUORUM};
 
 use super::{
     attempt::{Attempt, Outcome, split_mask},
@@ -80,41 +77,24 @@ impl Progress {
                 is_invalid.then_some(Outcome::Invalid)
             }
             &OrderRefusal::ResponseExpired { dealers } => {
+                attempt.reports.expired_responses.add_report(sender.member, dealers);
                 // Without a late rival, the dealer has itself answered too late for its deadline.
                 let overdue_dealers = attempt.reports.overdue.find_dealers(DECISION_WEAK_QUORUM);
                 let dealers = split_mask(dealers).filter(|dealer| overdue_dealers & !dealer == 0).sum();
                 attempt.reports.expiries.add_report(sender.member, dealers);
                 let expired_dealers = attempt.reports.expiries.find_dealers(DECISION_WEAK_QUORUM);
-                actions.extend(self.count_failed_matches(
-                    conditions,
-                    index,
-                    expired_dealers,
-                    FailedMatch::QuoteExpired,
-                ));
+                self.count_failed_matches(conditions, index, expired_dealers, FailedMatch::QuoteExpired);
                 is_decisive.then_some(Outcome::Expired)
             }
             OrderRefusal::QuoteExpired { dealer } => {
                 let winner = attempt.order.terms.get_dealer_mask(dealer);
                 attempt.reports.expiries.add_report(sender.member, winner);
                 let expired_winner = attempt.reports.expiries.find_dealers(DECISION_WEAK_QUORUM) & winner;
-                // No backup can award an expired quote, so only successive leaders can confirm that a dealer ignores those.
-                let is_ignored = is_decisive
-                    && winner != attempt.reports.find_curtailed_awards(winner)
-                    && health.record_expired_award(conditions.now_ms, sender.member, *dealer);
                 if expired_winner != 0 {
                     // A dealer sends every venue the same quote.
                     venues = attempt.list_open_venues();
                 }
-                actions.extend(match is_ignored {
-                    true => self.count_failed_matches(conditions, index, winner, FailedMatch::IgnoredAward),
-                    false => self.count_failed_matches(
-                        conditions,
-                        index,
-                        expired_winner,
-                        FailedMatch::QuoteExpired,
-                    ),
-                });
-                actions.extend(self.count_expired_awards(conditions, index));
+                self.count_failed_matches(conditions, index, expired_winner, FailedMatch::QuoteExpired);
                 (is_decisive || expired_winner != 0).then_some(Outcome::Expired)
             }
         };
@@ -176,21 +156,6 @@ impl Progress {
         }
     }
 
-    pub fn handle_shortfall(&mut self, (index, sender): (usize, Sender), dealer: PublicKey) -> Vec<Action> {
-        let Attempt { order, reports, .. } = &mut self.attempts[index];
-        let mask = order.terms.get_dealer_mask(&dealer);
-        reports.shortfalls.add_report(sender.member, mask);
-        if reports.shortfalls.find_dealers(DECISION_WEAK_QUORUM) & mask & !reports.counted_dealers == 0 {
-            return Vec::new();
-        }
-        reports.counted_dealers |= mask;
-        let lines = order.get_authorization().lines.iter();
-        vec![Action::CountShortfall(
-            dealer,
-            lines.map(|line| line.assets.select_leg(Party::Dealer, (), ()).0).collect(),
-        )]
-    }
-
     /// Handles the ledger's refusal of an instruction with `dealer` for attempt `number`.
     pub fn handle_ledger_refusal(
         &mut self,
@@ -206,15 +171,16 @@ impl Progress {
         };
         let attempt = &self.attempts[index];
         let (winner, venue) = (attempt.order.terms.get_dealer_mask(dealer), attempt.paths[0].venue);
-        let mut actions = match refusal {
+        match refusal {
             Refusal::DealerInputSpent => {
                 self.count_failed_matches(conditions, index, winner, FailedMatch::InputSpent)
             }
             Refusal::QuoteExpired => {
                 self.count_failed_matches(conditions, index, winner, FailedMatch::QuoteExpired)
             }
-            _ => Vec::new(),
-        };
+            _ => {}
+        }
+        let mut actions = Vec::new();
         if self.is_current_attempt(index) {
             actions.push(Action::CountOutcome(venue));
             actions.extend(self.repeat(conditions.now_ms));
@@ -256,23 +222,13 @@ impl Progress {
         actions
     }
 
-    /// Handles the ledger's trade of attempt `number` with `dealer`.
-    pub fn handle_trade(
-        &mut self,
-        conditions: &Conditions,
-        health: &mut DealerHealth,
-        number: u16,
-        dealer: &PublicKey,
-    ) -> Vec<Action> {
-        let Some(index) =
-            self.attempts.iter().position(|attempt| attempt.order.get_authorization().attempt == number)
-        else {
-            return Vec::new();
-        };
-        let attempt = &mut self.attempts[index];
-        attempt.withdraw_reports(health);
-        attempt.reports.counted_dealers |= attempt.order.terms.get_dealer_mask(dealer);
-        self.count_ignored_awards(conditions, health, index)
+    /// Handles the ledger's trade of attempt `number`.
+    pub fn handle_trade(&self, health: &mut DealerHealth, number: u16) {
+        if let Some(attempt) =
+            self.attempts.iter().find(|attempt| attempt.order.get_authorization().attempt == number)
+        {
+            attempt.withdraw_reports(health);
+        }
     }
 
     /// Counts a failed match for each of `dealers`, at most once in each attempt.
@@ -282,72 +238,36 @@ impl Progress {
         index: usize,
         dealers: DealerMask,
         cause: FailedMatch,
-    ) -> Vec<Action> {
-        let Attempt { order, reports, sent_ms, local_expiry_ms, .. } = &mut self.attempts[index];
-        let (authorization, mut actions) = (order.get_authorization(), Vec::new());
-        let attributable_dealers = match cause {
-            _ if !cause.is_attributable(conditions) => 0,
-            FailedMatch::IgnoredAward => dealers & !reports.find_curtailed_awards(dealers),
-            _ => dealers,
-        };
-        for &dealer in order.terms.list_dealers(dealers & !reports.counted_dealers) {
-            let mut is_attributable = order.terms.get_dealer_mask(&dealer) & attributable_dealers != 0;
-            if is_attributable && cause == FailedMatch::IgnoredAward && authorization.is_netted {
-                let validity_ms = *sent_ms..*local_expiry_ms;
-                is_attributable =
-                    !self.history.record_ignored_netted_award(dealer, authorization.attempt, validity_ms);
+    ) {
+        let Attempt { order, sent_ms, .. } = &self.attempts[index];
+        for &dealer in order.terms.list_dealers(dealers) {
+            if self.history.record_failed_match(dealer, order.get_authorization().attempt, cause) {
+                self.history.has_failed_match_in_ledger_delay |=
+                    conditions.is_ledger_delayed || conditions.halt_end_ms > *sent_ms;
             }
-            self.history.record_failed_match(dealer, authorization.attempt, is_attributable);
-            self.history.has_failed_match_in_ledger_delay |=
-                cause.is_explained_by_ledger(conditions, *sent_ms);
-            let is_repeated = self.history.count_failed_matches(&dealer).1 > 1;
-            actions.extend(is_attributable.then_some(Action::CountFailedMatch { dealer, is_repeated }));
         }
-        reports.counted_dealers |= attributable_dealers;
-        actions
-    }
-
-    /// Counts each award that a correct member has reported as overdue, and a correct member as expired.
-    pub fn count_expired_awards(&mut self, conditions: &Conditions, index: usize) -> Vec<Action> {
-        let reports = &self.attempts[index].reports;
-        let dealers = reports.unfunded_awards.find_dealers(DECISION_WEAK_QUORUM)
-            & reports.expiries.find_dealers(DECISION_WEAK_QUORUM);
-        self.count_failed_matches(conditions, index, dealers, FailedMatch::IgnoredAward)
-    }
-
-    fn count_ignored_awards(
-        &mut self,
-        conditions: &Conditions,
-        health: &DealerHealth,
-        index: usize,
-    ) -> Vec<Action> {
-        let Attempt { order, reports, .. } = &self.attempts[index];
-        let is_running = |mask: &DealerMask| {
-            order.terms.list_dealers(*mask).all(|dealer| {
-                health.find_silence_ms(conditions.now_ms, dealer, &order.get_authorization().venues).is_none()
-                    && !health.windows.has_backlog(dealer)
-            })
-        };
-        let dealers =
-            split_mask(reports.unfunded_awards.find_dealers(DECISION_QUORUM)).filter(is_running).sum();
-        self.count_failed_matches(conditions, index, dealers, FailedMatch::IgnoredAward)
     }
 
     /// Acts on the current attempt's outcome, if each of its paths has one.
     fn conclude_attempt(&mut self, conditions: &Conditions, health: &mut DealerHealth) -> Vec<Action> {
         let (index, now_ms) = (self.attempts.len() - 1, conditions.now_ms);
         let Some(outcome) = self.attempts[index].find_outcome() else { return Vec::new() };
-        let mut actions = self.count_ignored_awards(conditions, health, index);
+        let mut actions = Vec::new();
         let (attempt, history) = (&self.attempts[index], &mut self.history);
         let (awaited_dealers, awarded_dealers) = attempt.reports.find_awaited_dealers(now_ms);
         let venue = attempt.paths[0].venue;
         history.needs_early_probe = false;
+        // A lying coordinator can give another outcome than the members that have seen a response expire.
+        let has_expired_response = attempt.reports.expired_responses.find_dealers(DECISION_WEAK_QUORUM) != 0;
+        history.expired_count += u16::from(outcome == Outcome::Expired || has_expired_response);
         match outcome {
             Outcome::Unmatched(Unmatched::PathDeclined) => history.is_single_path = true,
             Outcome::Unmatched(result) => {
                 attempt.withdraw_reports(health);
                 actions.push(Action::CountOutcome(venue));
-                if !attempt.may_miss_restarting_dealer(conditions, health) {
+                // An earlier process may have withdrawn the attempt, which has the same result as a missing answer.
+                let may_be_withdrawn = result == Unmatched::Timeout && attempt.plan.age_ms > 0;
+                if !may_be_withdrawn && !attempt.may_miss_restarting_dealer(conditions, health) {
                     let failure = match result {
                         _ if attempt.plan.is_unfunded => Failure::Unfunded,
                         Unmatched::Timeout => Failure::QuoteTimeout,
@@ -358,7 +278,7 @@ impl Progress {
                 }
             }
             Outcome::Expired => {
-                (history.expired_count, history.needs_early_probe) = (history.expired_count + 1, true);
+                history.needs_early_probe = true;
                 actions.push(Action::CountOutcome(venue));
             }
             Outcome::Incomplete | Outcome::Unresponsive if awaited_dealers != 0 && !conditions.is_halted => {

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use vireo_crypto::{Digest, PublicKey};
+use vireo_crypto::Digest;
 use vireo_market::{
     Equivocation, MemberRole, Unmatched,
     messages::{OrderRefusal, OverdueReport, SealedNotice, SilentDealer},
     timing::MAX_LEDGER_TIMEOUT_MS,
 };
-use vireo_protocol::{Party, Receipt, Refusal, TradeEffects, TradeReference};
+use vireo_protocol::{Receipt, Refusal, TradeEffects, TradeReference};
 use vireo_prover::{NoticeKey, is_notice_within_limits, open_notice};
 
 use super::{
@@ -87,28 +87,13 @@ impl Orders {
         }
     }
 
-    pub fn handle_shortfalls(
-        &mut self,
-        context: &mut Context,
-        sender: DecisionNode,
-        shortfalls: Vec<(Digest, PublicKey)>,
-    ) {
-        for (digest, dealer) in shortfalls {
-            self.update_attempt(context, sender, &digest, |progress, _, source| {
-                progress.handle_shortfall(source, dealer)
-            });
-        }
-    }
-
     pub fn handle_equivocation(&mut self, context: &mut Context, sender: DecisionNode, proof: &Equivocation) {
         self.update_attempt(context, sender, &proof.order_digest, |progress, inputs, (index, _)| {
-            let attempt = &progress.attempts[index];
-            let dealer =
-                attempt.order.terms.get_dealer_mask(&proof.dealer) & !attempt.reports.counted_dealers;
-            if dealer == 0 || !proof.is_valid() {
-                return Vec::new();
+            if proof.is_valid() {
+                let dealer = progress.attempts[index].order.terms.get_dealer_mask(&proof.dealer);
+                progress.count_failed_matches(&inputs.conditions, index, dealer, FailedMatch::Equivocation);
             }
-            progress.count_failed_matches(&inputs.conditions, index, dealer, FailedMatch::Equivocation)
+            Vec::new()
         });
     }
 
@@ -142,10 +127,10 @@ impl Orders {
     /// an attempt of the open order has their notice.
     pub fn reveal_quotes(&mut self, context: &mut Context, effects: &TradeEffects) -> bool {
         let TradeReference { nullifier, dealer, venue, .. } = effects.reference;
-        let assets = effects.lines.iter().map(|line| line.assets.select_leg(Party::Dealer, (), ()).0);
-        self.exclusions.record_trade(context.now_ms, dealer, assets);
+        self.dealer_health.set_suspected(dealer, false);
         self.update_order(context, nullifier, |progress, inputs| {
-            progress.handle_trade(&inputs.conditions, inputs.health, effects.attempt, &dealer)
+            progress.handle_trade(inputs.health, effects.attempt);
+            Vec::new()
         });
         let Some(order) = self.orders.get(&nullifier) else { return false };
         let key = NoticeKey::from_effects(effects);

@@ -37,14 +37,10 @@ impl Progress {
         &mut self,
         conditions: &Conditions,
         health: &mut DealerHealth,
-        (index, Sender { member, coordinator, is_assigned }): (usize, Sender),
+        (index, Sender { member, is_assigned, .. }): (usize, Sender),
         report: OverdueReport,
     ) -> Vec<Action> {
-        let (Attempt { order, reports, timeout_ms, .. }, now_ms) =
-            (&mut self.attempts[index], conditions.now_ms);
-        if coordinator == Some(member.index) {
-            reports.add_coordinator_report(&report, now_ms >= *timeout_ms + REPORT_DELAY_MS);
-        }
+        let (Attempt { order, reports, .. }, now_ms) = (&mut self.attempts[index], conditions.now_ms);
         let mut is_any_confirmed = false;
         for &dealer in order.terms.list_dealers(report.dealers) {
             is_any_confirmed |= health.record_overdue(now_ms, member, dealer);
@@ -63,7 +59,6 @@ impl Progress {
             reports.latest_reports.push((member, report, now_ms));
             actions.extend(self.review_wait(conditions, health));
         }
-        actions.extend(self.count_expired_awards(conditions, index));
         actions
     }
 
@@ -117,7 +112,11 @@ impl Progress {
                     & mask
                     & !reports.unfunded_awards.find_dealers(DECISION_QUORUM)
                     != 0,
-                do_responses_expire: self.history.do_responses_expire(is_awarded, plan.is_last),
+                do_responses_expire: self.history.do_responses_expire(
+                    is_awarded,
+                    health.is_suspected(dealer),
+                    plan.is_last,
+                ),
                 is_last_attempt: plan.is_last,
                 is_overloaded: has_backlog
                     || if is_awarded { conditions.is_overloaded } else { conditions.was_overload_confirmed },
@@ -132,7 +131,13 @@ impl Progress {
             }
             // Only a lying member reports a dealer within its quote timeout.
             match health.select_waiver_time_ms(now_ms, dealer, &wait).map(|time_ms| time_ms.max(timeout_ms)) {
-                Some(waiver_ms) if waiver_ms <= now_ms => reports.waived_dealers |= mask,
+                Some(waiver_ms) if waiver_ms <= now_ms => {
+                    reports.waived_dealers |= mask;
+                    let has_had_repeat = self.history.incomplete_count + self.history.expired_count > 0;
+                    if is_awarded && has_had_repeat && !is_silent {
+                        health.set_suspected(*dealer, true);
+                    }
+                }
                 waiver_ms => {
                     next_review_ms = next_review_ms.min(waiver_ms.unwrap_or(u64::MAX));
                     let needs_own_probe =

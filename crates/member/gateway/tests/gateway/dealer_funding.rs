@@ -573,22 +573,22 @@ fn exclude_a_member_whose_signed_trades_block_other_awards_and_never_reach_the_l
 }
 
 #[test]
-fn decline_a_client_everywhere_once_three_members_of_a_venue_are_excluded() {
-    for (member_count, is_quote_expected) in [(2, true), (3, false)] {
-        let (mut fixture, mut client, messages) = create_fixture();
-        fixture.deposit_notes(DEALER, BOND_ID, &[MILLION; 3]);
-        client.provoke_exclusion(
-            &mut fixture,
-            &Vec::from_iter((0..member_count).map(|index| get_decision_node(0, index))),
-        );
-        messages.take();
+fn exclude_at_most_two_members_of_a_venue_and_never_their_client() {
+    let (mut fixture, mut client, messages) = create_fixture();
+    fixture.deposit_notes(DEALER, BOND_ID, &[MILLION; 4]);
+    let members = Vec::from_iter((0..4).map(|index| get_decision_node(0, index)));
+    client.provoke_exclusion(&mut fixture, &members);
+    messages.take();
 
-        let order = client.sign_order(&mut fixture, MILLION);
-        send_request(&mut fixture, &order, get_decision_node(1, 0));
-        fixture.run_for(100);
+    let order = client.sign_order(&mut fixture, MILLION);
+    (0..7).for_each(|index| send_request(&mut fixture, &order, get_decision_node(0, index)));
+    fixture.run_for(100);
 
-        assert_eq!(messages.take().responses[0].1.as_quote().is_some(), is_quote_expected);
-    }
+    let responses = messages.take().responses;
+    assert_eq!(
+        Vec::from_iter(responses.iter().map(|(_, response)| response.as_quote().is_some())),
+        [true; 5]
+    );
 }
 
 /// Returns what a client receives for an order with a limit of 99.6, if the dealer's price is `price`.

@@ -131,19 +131,19 @@ fn execute_no_quote_after_the_ledger_has_refused_its_order() {
 }
 
 #[test]
-fn exclude_a_dealer_whose_input_notes_never_existed() {
+fn refuse_two_matches_of_each_later_order_whose_dealers_input_notes_never_existed() {
     let mut fixture = Fixture::with_instruction_nodes(4).fund_members();
     fixture
         .change_fundings(DEALERS[1], |quote| quote.authorization.body.inputs[0].origin.output_index = 9_999);
 
     check_winner(&mut fixture, "a", MILLION, DEALERS[0]);
-    assert_eq!(fixture.count_refusals(), 2);
+    assert_eq!(fixture.count_refusals(), 6);
     for index in 0..6 {
         fixture.run_for(2_000);
         check_winner(&mut fixture, &format!("order-{index}"), MILLION, DEALERS[0]);
     }
 
-    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (3, 3));
+    assert_eq!((fixture.count_refusals(), list_requests(&fixture, DEALERS[1]).len()), (18, 18));
 }
 
 #[test]

@@ -1,14 +1,14 @@
-//! A dealer that does not stand by its best quote is counted and left out. One that sells out is not.
+//! A dealer that does not stand by its best quote is asked for every order, and gets fewer repeats.
 
 use std::{cell::Cell, rc::Rc, sync::mpsc};
 
 use vireo_crypto::PublicKey;
 use vireo_gateway::api::*;
 use vireo_market::{
-    UnsignedResponse,
+    FundedQuote, QuoteFunding, UnsignedResponse,
     messages::{ToMember, ToVenue},
 };
-use vireo_protocol::{Mode, Side, wire::Envelope};
+use vireo_protocol::{Mode, wire::Envelope};
 use vireo_prover::testing::{BOND_ID, derive_test_key, derive_test_keys};
 
 use crate::{
@@ -38,12 +38,62 @@ fn trade_with_rival(fixture: &mut Fixture, order_count: usize) -> Vec<usize> {
 }
 
 #[test]
-fn exclude_a_dealer_that_ignores_awards() {
+fn give_one_auction_to_a_dealer_that_has_ignored_the_awards_of_an_order() {
     for quote_timeout_ms in [1_000, 5_000] {
         let mut fixture = Fixture::with_quote_timeout(1, quote_timeout_ms).fund_members();
         fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
 
-        assert_eq!(trade_with_rival(&mut fixture, 3), [2, 1, 0], "quote_timeout_ms {quote_timeout_ms}");
+        assert_eq!(trade_with_rival(&mut fixture, 3), [3, 1, 1], "quote_timeout_ms {quote_timeout_ms}");
+    }
+}
+
+/// Returns the awards that the best dealer gets for 12 orders in a row, and the latencies of the first and the slowest other
+/// order in whole seconds. It has traded once, and then answers each award with `answer_award`.
+fn measure_modified_dealer(answer_award: fn(&mut FundedQuote) -> AwardAnswer) -> (usize, [u64; 2]) {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.start_order(&create_order("first", MILLION / 10, Mode::Proven));
+    fixture.wait_for_settlement("first", DEALERS[1]);
+    fixture.modify_dealer(DEALERS[1], |_| {}, answer_award);
+    let (mut award_count, mut latencies_s) = (0, [0; 2]);
+    for index in 0..12 {
+        let (order_id, start_ms) = (index.to_string(), fixture.simulation.get_time_ms());
+        fixture.start_order(&create_order(&order_id, MILLION / 10, Mode::Proven));
+        fixture.wait_for_settlement(&order_id, DEALERS[0]);
+        let latency_s = &mut latencies_s[usize::from(index > 0)];
+        *latency_s = (*latency_s).max((fixture.simulation.get_time_ms() - start_ms) / 1_000);
+        award_count += count_requests(&fixture, DEALERS[1], &order_id);
+        fixture.run_for(3_000);
+    }
+    (award_count, latencies_s)
+}
+
+#[test]
+fn bound_the_awards_and_the_delay_of_a_dealer_that_funds_none() {
+    let fund_missing_note = |funded: &mut FundedQuote| {
+        funded.authorization.body.inputs[0].origin.output_index = 9_999;
+        AwardAnswer::Fund
+    };
+
+    assert_eq!(measure_modified_dealer(|_| AwardAnswer::Ignore), (3 + 11, [13, 4]));
+    assert_eq!(measure_modified_dealer(|_| AwardAnswer::Shortfall), (12, [0, 1]));
+    assert_eq!(measure_modified_dealer(fund_missing_note), (6 + 2 * 11, [1, 0]));
+}
+
+#[test]
+fn let_a_suspect_win_if_it_funds_within_its_auction_and_repeat_for_it_afterwards() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
+    assert_eq!(trade_with_rival(&mut fixture, 2), [3, 1]);
+
+    for (order_id, delay_ms) in [("suspected", 3_500), ("cleared", 6_000)] {
+        let fundings = hold_messages(&mut fixture, |sender, envelope| {
+            *sender == get_gateway(DEALERS[1]) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+        });
+        fixture.start_order(&create_order(order_id, MILLION / 10, Mode::Proven));
+        fixture.run_for(delay_ms);
+        release_messages(&mut fixture, &fundings);
+
+        fixture.wait_for_settlement(order_id, DEALERS[1]);
     }
 }
 
@@ -99,7 +149,7 @@ fn trade_beside_a_dealer_that_ignores_awards_soon_after_slow_acknowledgements() 
 }
 
 #[test]
-fn exclude_a_dealer_that_ignores_the_awards_of_short_lived_orders() {
+fn trade_short_lived_orders_beside_a_dealer_that_ignores_their_awards() {
     let mut fixture = Fixture::new_funded(2);
     fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Ignore);
 
@@ -113,11 +163,11 @@ fn exclude_a_dealer_that_ignores_the_awards_of_short_lived_orders() {
         count_requests(&fixture, DEALERS[1], order_id)
     });
 
-    assert_eq!(request_counts, [1, 1, 1, 0]);
+    assert_eq!(request_counts, [1; 4]);
 }
 
 #[test]
-fn exclude_a_dealer_whose_ignored_awards_expire_before_a_backup_can_repeat_them() {
+fn give_two_auctions_to_a_suspect_whose_ignored_awards_expire_before_a_backup_can_repeat_them() {
     let mut fixture = Fixture::new_funded(3);
     let committee = fixture.committee.clone();
     let shorten_quote = move |quote: &mut vireo_market::Quote| {
@@ -125,14 +175,12 @@ fn exclude_a_dealer_whose_ignored_awards_expire_before_a_backup_can_repeat_them(
     };
     fixture.modify_dealer(DEALERS[1], shorten_quote, |_| AwardAnswer::Ignore);
 
-    let request_counts = trade_with_rival(&mut fixture, 3);
-
-    assert!(request_counts.iter().sum::<usize>() <= 5 && request_counts[2] == 0, "{request_counts:?}");
+    assert_eq!(trade_with_rival(&mut fixture, 3), [5, 2, 2]);
 }
 
 /// Makes the best dealer ignore the awards of the first member that asks it, and decline to all others.
 #[test]
-fn exclude_a_dealer_that_ignores_an_award_and_declines_to_the_backups() {
+fn trade_in_one_auction_beside_a_dealer_that_ignores_an_award_and_declines_to_the_backups() {
     let (mut fixture, gateway) = (Fixture::new_funded(4), get_gateway(DEALERS[1]));
     let (keys, mut first_members) = (derive_test_keys(DEALERS[1]), std::collections::BTreeMap::new());
     fixture.simulation.set_message_filter(move |sender, envelope| match envelope.decode() {
@@ -150,22 +198,19 @@ fn exclude_a_dealer_that_ignores_an_award_and_declines_to_the_backups() {
         message => !(*sender == gateway && matches!(message, Ok(ToVenue::Fundings(_)))),
     });
 
-    assert_eq!(trade_with_rival(&mut fixture, 4), [1, 1, 1, 0]);
+    assert_eq!(trade_with_rival(&mut fixture, 4), [1; 4]);
 }
 
 #[test]
-fn exclude_a_dealer_that_signs_false_shortfalls_only_from_the_orders_for_their_asset() {
+fn keep_the_best_quote_of_a_dealer_that_has_signed_shortfalls_for_earlier_orders() {
     let mut fixture = Fixture::new_funded(5);
     fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Shortfall);
-
-    assert_eq!(trade_with_rival(&mut fixture, 7), [1, 1, 1, 1, 1, 1, 0]);
+    assert_eq!(trade_with_rival(&mut fixture, 7), [1; 7]);
 
     fixture.simulation.set_message_filter(|_, _| true);
-    let mut order = create_order("sale", MILLION / 10, Mode::Proven);
-    order.lines[0].side = Side::Sell;
-    fixture.start_order(&order);
-    fixture.wait_for_settlement("sale", DEALERS[0]);
-    assert_eq!(count_requests(&fixture, DEALERS[1], "sale"), 1);
+    fixture.start_order(&create_order("later", MILLION / 10, Mode::Proven));
+
+    fixture.wait_for_settlement("later", DEALERS[1]);
 }
 
 #[test]
@@ -177,7 +222,11 @@ fn exclude_no_dealer_that_sells_out() {
     let shortfall_count = Rc::new(Cell::new(0));
     let counter = shortfall_count.clone();
     fixture.simulation.set_message_filter(move |_, envelope| {
-        counter.update(|count| count + usize::from(matches!(envelope.decode(), Ok(ToMember::Shortfalls(_)))));
+        if let Ok(ToVenue::Fundings(fundings)) = envelope.decode() {
+            let shortfalls =
+                fundings.iter().filter(|(.., funding)| matches!(funding, QuoteFunding::Shortfall(_)));
+            counter.update(|count| count + shortfalls.count());
+        }
         true
     });
 
@@ -190,7 +239,7 @@ fn exclude_no_dealer_that_sells_out() {
     }
 
     assert_eq!((fixture.count_trades(), fixture.count_refusals()), (10, 0));
-    assert!(shortfall_count.get() >= 10 * 5, "shortfall_count {}", shortfall_count.get());
+    assert!(shortfall_count.get() >= 10, "shortfall_count {}", shortfall_count.get());
 }
 
 #[test]
@@ -218,7 +267,6 @@ fn exclude_no_dealer_on_the_word_of_two_members() {
         let responses = [1, 2].map(|byte| (vireo_crypto::Digest([byte; 32]), signature));
         let dealers = order.terms.get_dealer_mask(&dealer);
         for message in [
-            ToMember::Shortfalls(vec![(order_digest, dealer); 3]),
             ToMember::Equivocation(Box::new(vireo_market::Equivocation { order_digest, dealer, responses })),
             ToMember::Overdue(vec![
                 vireo_market::messages::OverdueReport {

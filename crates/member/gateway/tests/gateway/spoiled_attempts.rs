@@ -43,10 +43,7 @@ fn spoil_quotes(fixture: &mut Fixture, invalid_quote_count: usize) {
     });
 }
 
-/// The client assumes an overload after the halt, and so keeps the dealer until the order's time has run out. A minute
-/// later, the same order trades.
 #[test]
-#[should_panic(expected = "order a ended as Failed { failure: Expired")]
 fn trade_beside_a_dealer_that_misfunds_each_award_after_a_long_halt() {
     let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
     fixture.deposit_notes(CLIENT, "USD", &[MILLION; 16]);
@@ -69,7 +66,7 @@ fn trade_beside_a_dealer_that_misfunds_each_award_after_a_long_halt() {
 #[test]
 fn ask_a_left_out_dealer_once_more_if_no_other_dealer_fills_the_order() {
     for (dealers, invalid_quote_count) in
-        [(&DEALERS[..], 2), (&DEALERS[1..], 2), (&DEALERS[..], 9), (&DEALERS[1..], 9)]
+        [(&DEALERS[..], 6), (&DEALERS[1..], 6), (&DEALERS[..], 9), (&DEALERS[1..], 9)]
     {
         let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
         spoil_quotes(&mut fixture, invalid_quote_count);
@@ -79,39 +76,40 @@ fn ask_a_left_out_dealer_once_more_if_no_other_dealer_fills_the_order() {
 
         fixture.submit_order(&order).unwrap();
 
-        if invalid_quote_count == 2 {
+        if invalid_quote_count == 6 {
             fixture.wait_for_settlement("a", DEALERS[1]);
         } else {
-            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 3));
+            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 7));
         }
     }
 }
 
 #[test]
 fn ask_a_left_out_dealer_once_more_if_the_other_dealer_is_suspended() {
-    for invalid_quote_count in [2, 9] {
+    for invalid_quote_count in [6, 9] {
         let mut fixture = Fixture::with_instruction_nodes(13).fund_members();
         spoil_quotes(&mut fixture, invalid_quote_count);
         fixture.prices.remove(DEALERS[0]);
         fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
-        fixture.run_until(|fixture| fixture.count_refusals() == 2);
+        fixture.run_until(|fixture| fixture.count_refusals() == 6);
 
         change_market(&mut fixture, MarketChange::SuspendMember(parse_member(DEALERS[0])));
 
-        if invalid_quote_count == 2 {
+        if invalid_quote_count == 6 {
             fixture.wait_for_settlement("a", DEALERS[1]);
         } else {
-            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 3));
+            assert_eq!((fixture.wait_for_failure("a"), fixture.count_refusals()), (Failure::NoTrade, 7));
         }
     }
 }
 
 #[test]
-fn leave_a_dealer_out_after_two_refusals_at_any_lifetime() {
+fn leave_a_dealer_out_after_six_refusals_or_after_two_near_the_deadline() {
     for (lifetime_ms, invalid_quote_count, expected_dealer, expected_refusal_count) in [
         (None, 1, DEALERS[1], 1),
-        (None, 9, DEALERS[0], 2),
-        (Some(22_000), 3, DEALERS[0], 2),
+        (None, 5, DEALERS[1], 5),
+        (None, 9, DEALERS[0], 6),
+        (Some(14_000), 3, DEALERS[0], 2),
         (Some(7_000), 1, DEALERS[1], 1),
     ] {
         let mut fixture = create_fixture(invalid_quote_count);
@@ -164,7 +162,7 @@ fn trade_within_the_default_lifetime_if_every_attempt_is_delayed_almost_to_its_e
         fixture.network.configuration.venues.iter().flat_map(|venue| venue.instruction_nodes).collect();
 
     fixture.submit_order(&create_order("b", MILLION, Mode::Proven)).unwrap();
-    for attempt_count in 1..=3 {
+    for attempt_count in 1..=4 {
         provers.iter().for_each(|prover| fixture.simulation.pause_node(*prover));
         fixture.run_for(5_000);
         provers.iter().for_each(|prover| fixture.simulation.resume_node(*prover));
@@ -172,7 +170,7 @@ fn trade_within_the_default_lifetime_if_every_attempt_is_delayed_almost_to_its_e
     }
 
     fixture.wait_for_settlement("b", DEALERS[0]);
-    assert_eq!(fixture.count_refusals(), 2);
+    assert_eq!(fixture.count_refusals(), 3);
 }
 
 const BURST_ORDER_IDS: [&str; 4] = ["a", "b", "c", "d"];

@@ -338,3 +338,22 @@ fn commit_once_a_second_while_idle() {
 
     assert_eq!(count_entries(&fixture) - previous_count, 20);
 }
+
+/// The restored disk holds the attempt, and not the cancellation that has closed its auction.
+#[test]
+fn report_no_quote_timeout_for_a_continued_attempt_that_an_earlier_process_has_withdrawn() {
+    let (mut fixture, gateway) = (Fixture::with_quote_timeout(1, 5_000).fund_members(), get_gateway(CLIENT));
+    let price = fixture.prices.remove(DEALERS[0]).unwrap();
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(300);
+    let disk = fixture.simulation.copy_disk(gateway);
+    fixture.cancel_order("a").unwrap();
+    fixture.run_for(300);
+    fixture.prices.insert(DEALERS[0], price);
+
+    fixture.simulation.restore_disk(gateway, disk);
+    fixture.simulation.restart_node(gateway);
+    fixture.resend_calls();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+}

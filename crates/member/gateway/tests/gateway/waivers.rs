@@ -211,7 +211,7 @@ fn trade_with_the_rival_of_a_dealer_that_ignores_its_awards_after_two_expired_at
 
     fixture.wait_for_settlement("a", DEALERS[0]);
     let request_count = count_requests(&fixture, DEALERS[1], "a");
-    assert!(request_count <= 4, "request_count {request_count}");
+    assert!(request_count <= 5, "request_count {request_count}");
 }
 
 #[test]

@@ -101,12 +101,9 @@ impl Adversary {
         }
         self.recorder.record_behavior(ByzantineBehavior::FalseReport);
         let (dealers, is_awarded) = (order.terms.get_dealer_mask(&dealer), self.rng.random());
-        let messages = [
-            ToMember::Overdue(vec![OverdueReport { order_digest, dealers, is_awarded }]),
-            ToMember::Shortfalls(vec![(order_digest, dealer)]),
-        ];
+        let message = ToMember::Overdue(vec![OverdueReport { order_digest, dealers, is_awarded }]);
         for member in Vec::from_iter(self.list_faulty_members(venue)) {
-            self.outgoing.extend(messages.iter().map(|message| (member, Envelope::new(*gateway, message))));
+            self.outgoing.push((member, Envelope::new(*gateway, &message)));
         }
     }
 

@@ -39,7 +39,6 @@ fn pass_the_award_to_the_next_best_quote_after_a_shortfall() {
 
     fixture.assert_decided_without(order_digest, "dealer-1");
     assert_eq!(list_awarded_dealers(&fixture, order_digest), ["dealer-1", "dealer-0"].map(derive_test_key));
-    assert_eq!(fixture.orders[&order_digest].shortfall_dealers, [derive_test_key("dealer-1"); 5]);
 }
 
 #[test]
@@ -54,7 +53,6 @@ fn report_no_trade_after_a_shortfall_of_every_eligible_quote() {
 
     let order = &fixture.orders[&order_digest];
     assert!(order.no_match_reasons.values().eq([&Unmatched::NoTrade; 5]));
-    assert_eq!(order.shortfall_dealers.len(), 2 * 5);
 }
 
 #[test]

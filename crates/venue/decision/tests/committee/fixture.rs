@@ -101,7 +101,6 @@ pub struct ScriptedOrder {
     pub awards: Vec<Award>,
     /// Each with the time from sending the order.
     pub reports: Vec<(u64, OverdueReport)>,
-    pub shortfall_dealers: Vec<PublicKey>,
     pub equivocations: Vec<Equivocation>,
     pub win_count: usize,
     waived_dealers: DealerMask,
@@ -299,7 +298,6 @@ impl Fixture {
             open_awards: Vec::new(),
             awards: Vec::new(),
             reports: Vec::new(),
-            shortfall_dealers: Vec::new(),
             equivocations: Vec::new(),
             win_count: 0,
             waived_dealers: 0,
@@ -549,11 +547,6 @@ impl Fixture {
                         self.link
                             .submit_waiver(now_ms, sign_waiver(report.order_digest, order.waived_dealers));
                     }
-                }
-            }
-            ToMember::Shortfalls(shortfalls) => {
-                for (order_digest, dealer) in shortfalls {
-                    self.get_order_mut(&order_digest).shortfall_dealers.push(dealer);
                 }
             }
             ToMember::Wins(wins) => {

@@ -72,6 +72,8 @@ pub(super) struct Admission {
     /// Until this time the queue is attributed to a pause of the network, and not to an overload.
     grace_until_ms: u64,
     ledger_overloaded_until_ms: u64,
+    /// Its value when `height` arrived. The matches that wait through a stall show no overload, so a stall restores it.
+    overloaded_at_block_until_ms: u64,
     /// The times of the backlogs' matches that came after the quote timeout, oldest first. A late dealer can make their
     /// quotes expire, so they show no overload of the ledger.
     extended_match_times_ms: VecDeque<u64>,
@@ -214,7 +216,11 @@ impl Admission {
         let are_matches_late = excess_count >= MIN_EXCESS_MATCHES;
         let extended_count =
             self.extended_match_times_ms.partition_point(|matched_ms| matched_ms + self.period_ms <= now_ms);
-        if excess_count >= MIN_EXCESS_MATCHES + extended_count {
+        if self.is_stalled(now_ms) {
+            self.ledger_overloaded_until_ms = self.overloaded_at_block_until_ms;
+        } else if excess_count >= MIN_EXCESS_MATCHES + extended_count
+            && now_ms >= self.stall_end_ms + self.period_ms
+        {
             self.ledger_overloaded_until_ms = now_ms + OVERLOAD_WINDOW_MS;
         }
         if are_matches_late || (self.is_stalled(now_ms) && self.height > 0 && !self.queue.is_empty()) {
@@ -225,6 +231,7 @@ impl Admission {
                 self.stall_end_ms = now_ms;
             }
             (self.height, self.block_ms) = (height, Some(now_ms));
+            self.overloaded_at_block_until_ms = self.ledger_overloaded_until_ms;
         }
     }
 

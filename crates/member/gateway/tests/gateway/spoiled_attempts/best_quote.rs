@@ -70,6 +70,35 @@ fn keep_the_shortest_lived_best_quote_if_a_rival_is_always_late() {
     check_best_dealer_wins(&mut fixture, "a");
 }
 
+/// Each coordinator hides the best quote and calls its auction incomplete, while the other members see that quote expire.
+#[test]
+fn keep_a_short_lived_best_quote_beside_a_late_rival_whose_coordinators_hide_its_expiry() {
+    let mut fixture = Fixture::new_funded(5);
+    crate::venue_lists::set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+    let limits = DealerLimits { quote_lifetime_ms: Some(3_000), ..Default::default() };
+    fixture
+        .send_call(DEALERS[1], Call::SetDealerLimits { member: parse_member(DEALERS[1]), limits })
+        .unwrap();
+    let (liars, [rival, best]) = ([0, 1].map(|index| get_decision_node(0, index)), DEALERS.map(get_gateway));
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+
+    let mut queue = VecDeque::new();
+    for elapsed_ms in (0..30_000).step_by(100) {
+        let messages = crate::late_quotes::hold_messages(&mut fixture, move |sender, envelope| {
+            envelope.channel == Channel::ToVenue
+                && (*sender == rival || (*sender == best && liars.contains(&envelope.peer)))
+        });
+        fixture.run_for(100);
+        messages.borrow_mut().retain(|(sender, _)| *sender == rival);
+        queue.push_back(messages);
+        if elapsed_ms >= 2_500 {
+            release_messages(&mut fixture, &queue.pop_front().unwrap());
+        }
+    }
+
+    check_best_dealer_wins(&mut fixture, "a");
+}
+
 #[test]
 fn keep_the_best_quote_of_a_dealer_that_lists_one_of_two_paths() {
     let mut fixture = Fixture::new_funded(3);

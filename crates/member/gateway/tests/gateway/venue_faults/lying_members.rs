@@ -114,7 +114,6 @@ fn keep_the_best_quote_although_two_members_blame_its_dealer_in_their_refusals()
 
         lie_until_traded(&mut fixture, |fixture, attempts| {
             for &(order_digest, dealers) in attempts {
-                send_lie(fixture, &ToMember::Shortfalls(vec![(order_digest, derive_test_key(DEALERS[1]))]));
                 send_lie(fixture, &ToMember::Refused { order_digest, refusal: create_refusal(dealers) });
             }
         });

@@ -1,0 +1,12 @@
+# A failed venue held a dealer's only note
+
+**Found by** an independent model tester. With one venue's instruction nodes killed, the best dealer lost orders at a healthy venue.
+
+**Cause.** A certified trade held its notes until its quote expired, which is longer than an auction waits.
+
+**Fix.** An award that three members of another venue have sent takes those notes, once the trade's venue has settled nothing for the gateway in 2 s of ledger time.
+A halt stops that clock, and a venue that is only overloaded keeps settling.
+
+**Cost.** Such an award waits up to 2.6 s. If the stalled trade arrives after all, one of the two is refused and repeated.
+
+**Test.** `keep_the_best_quote_of_a_dealer_whose_only_note_a_failed_venue_holds`.
