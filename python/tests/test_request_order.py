@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import socket
 import subprocess
 import time
@@ -23,6 +24,7 @@ MEMBER_ID = "client-1"
 KILL_SWITCH = "/v1/controls/kill-switch"
 LIMITS = "/v1/controls/limits"
 MAX_REQUESTS = 2048
+MAX_WAIT_MS = 10_000
 
 
 @pytest.fixture(autouse=True)
@@ -32,17 +34,28 @@ def reset_controls(client: Client) -> Iterator[None]:
     client.set_limits(Limits())
 
 
-def send_requests(sandbox: Sandbox, *requests: tuple[str, str, object]) -> socket.socket:
-    """Writes each method, path and body to one new connection."""
-    gateway, text = sandbox.get_gateway(MEMBER_ID), ""
+def encode_requests(sandbox: Sandbox, *requests: tuple[str, str, object]) -> bytes:
+    token, text = sandbox.get_gateway(MEMBER_ID)["token"], ""
     for method, path, body in requests:
         content = "" if body is None else json.dumps(body)
-        headers = f"Authorization: Bearer {gateway['token']}\r\nContent-Length: {len(content)}"
+        headers = f"Authorization: Bearer {token}\r\nContent-Length: {len(content)}"
         text += f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n{content}"
-    host, port = gateway["rest_url"].removeprefix("http://").rsplit(":", 1)
+    return text.encode()
+
+
+def send_requests(sandbox: Sandbox, *requests: tuple[str, str, object]) -> socket.socket:
+    """Writes each method, path and body to one new connection."""
+    host, port = sandbox.get_gateway(MEMBER_ID)["rest_url"].removeprefix("http://").rsplit(":", 1)
     connection = socket.create_connection((host, int(port)), TIMEOUT_S)
-    connection.sendall(text.encode())
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    connection.sendall(encode_requests(sandbox, *requests))
     return connection
+
+
+def list_statuses(connection: socket.socket) -> list[int]:
+    """Reads every response until the gateway closes the connection."""
+    with connection.makefile("rb") as stream:
+        return [int(status) for status in re.findall(rb"HTTP/1\.1 (\d+)", stream.read())]
 
 
 def read_response(connection: socket.socket) -> tuple[int, Any]:
@@ -123,6 +136,31 @@ def test_apply_a_pipelined_kill_switch_of_a_closed_connection(sandbox: Sandbox, 
     deadline = time.monotonic() + TIMEOUT_S
     while not client.get_controls().is_kill_switch_on:
         assert time.monotonic() < deadline, "the kill switch has stayed off"
+
+
+def test_keep_a_kill_switch_against_an_earlier_pipelined_request_whose_connection_closes_later(
+    sandbox: Sandbox, client: Client
+) -> None:
+    poll = ("GET", f"/v1/events?wait_ms={MAX_WAIT_MS}", None)
+    with send_requests(sandbox, poll) as connection:
+        client.get_controls()
+        connection.sendall(encode_requests(sandbox, ("PUT", KILL_SWITCH, {"is_on": False})))
+        client.set_kill_switch(is_on=True)
+        connection.shutdown(socket.SHUT_WR)
+        statuses = list_statuses(connection)
+
+    # An event can end the poll before the switch is on.
+    assert statuses in ([200, 409], [200, 200])
+    assert client.get_controls().is_kill_switch_on
+
+
+def test_apply_the_second_of_two_limits_of_a_closed_connection(sandbox: Sandbox, client: Client) -> None:
+    changes = [("PUT", LIMITS, {"max_client_unfilled_requests": count}) for count in (2, 1)]
+    with send_requests(sandbox, *changes) as connection:
+        connection.shutdown(socket.SHUT_WR)
+
+        assert list_statuses(connection) == [200, 200]
+    assert client.get_controls().limits.max_client_unfilled_requests == 1
 
 
 def test_trade_no_order_that_precedes_the_kill_switch_at_a_starting_gateway(

@@ -539,8 +539,8 @@ class Client:
     def _send_request(
         self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
     ) -> Any:
-        # These change a control, and their repeats must not overwrite a later change.
-        start_time = time.monotonic() if method in ("PUT", "DELETE") else None
+        # A repeat must not overwrite a later change of a control, or pass a later cancellation or kill switch.
+        start_time = None if method == "GET" else time.monotonic()
         return retry_operation(
             lambda: self._send_once(method, path, body, parameters, start_time), self._retry_timeout_s
         )

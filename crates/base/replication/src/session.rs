@@ -6,7 +6,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc::{self, TryRecvError},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -295,6 +295,12 @@ impl Session {
     /// Returns the entries of the log `name`, oldest first, including this session's earlier writes.
     pub async fn read_log(&self, name: &'static str) -> Result<Vec<LogEntry>, StorageError> {
         self.read_streams(move |streams| streams.read_log(name)).await?
+    }
+
+    /// Returns an instant by which the last entry of the log `name` had been written, on any replica: that at which this one
+    /// received the entry, or else opened the log.
+    pub async fn read_receipt_time(&self, name: &'static str) -> Result<Instant, StorageError> {
+        self.read_streams(move |streams| streams.get_receipt_time(name)).await?
     }
 
     /// Returns `None` if the file `name` is absent.

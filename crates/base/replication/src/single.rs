@@ -114,7 +114,7 @@ impl SingleReplica {
                     // The rows are durable at once, and must not precede the earlier entries.
                     self.streams.sync_without_awaiting_archives()?;
                 }
-                self.streams.apply_operation(operation)?;
+                self.streams.apply_operation(operation, Instant::now().into_std())?;
             }
             match burst.operations.first().filter(|_| burst.has_commit_callback()) {
                 Some(Operation::Append { log, .. } | Operation::Prune { log, .. }) => {

@@ -1,6 +1,6 @@
 //! The open logs and files, which are all that one replica stores, and the state machine of three.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vireo_runtime::{
@@ -35,6 +35,8 @@ struct Stream {
     /// The highest key of a prune, which waits for [`Streams::delete_obsolete_segments`].
     below_retention_key: u64,
     has_unflushed_entries: bool,
+    /// When this replica received the last entry, or else opened the log.
+    receipt_time: Instant,
 }
 
 pub(crate) struct Streams {
@@ -51,7 +53,13 @@ impl Streams {
             let options = LogOptions { segment_bytes: spec.segment_bytes, first_recovered_position };
             let log =
                 Log::open_with(config.data_directory.join(spec.name), options, |_| Ok::<_, LogError>(()))?;
-            Ok(Stream { spec, log, below_retention_key: 0, has_unflushed_entries: false })
+            Ok(Stream {
+                spec,
+                log,
+                below_retention_key: 0,
+                has_unflushed_entries: false,
+                receipt_time: Instant::now(),
+            })
         };
         let streams = config.logs.iter().map(open_stream).collect::<Result<_, StorageError>>()?;
         Ok(Self { table: Table::open(&config.data_directory)?, config, streams })
@@ -62,12 +70,16 @@ impl Streams {
         stream.ok_or_else(|| StorageError::UnknownName(name.into()))
     }
 
-    pub fn apply_operation(&mut self, operation: &Operation) -> Result<(), StorageError> {
+    pub fn apply_operation(
+        &mut self,
+        operation: &Operation,
+        receipt_time: Instant,
+    ) -> Result<(), StorageError> {
         match operation {
             Operation::Append { log, entry, retention_key } => {
                 let stream = self.find_stream(log)?;
                 stream.log.append(entry, *retention_key)?;
-                stream.has_unflushed_entries = true;
+                (stream.has_unflushed_entries, stream.receipt_time) = (true, receipt_time);
             }
             Operation::Prune { log, below_retention_key } => {
                 let stream = self.find_stream(log)?;
@@ -79,6 +91,11 @@ impl Streams {
             Operation::PutRows(rows) => self.table.put_rows(rows)?,
         }
         Ok(())
+    }
+
+    pub fn get_receipt_time(&self, name: &str) -> Result<Instant, StorageError> {
+        let stream = self.streams.iter().find(|stream| stream.spec.name == name);
+        stream.map(|stream| stream.receipt_time).ok_or_else(|| StorageError::UnknownName(name.into()))
     }
 
     pub fn flush_logs(&mut self) -> Result<(), StorageError> {

@@ -100,6 +100,7 @@ fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watc
             attempt_inputs: orders.list_attempt_inputs(),
             attempt_drafts: orders.list_attempt_drafts(),
             run: context.run,
+            requests: context.requests.clone(),
             quotes: dealers.list_records(),
             credit: context
                 .list_credit_records()
@@ -276,6 +277,8 @@ pub(crate) fn recover_state(
             LogRecord::RunAdvanced(run) => context.run = run,
             LogRecord::User(record) => context.restore_user_record(record),
             LogRecord::HeaderHeld(header) => context.ledger.require_header(header),
+            LogRecord::Request(record) => context.requests.apply_record(record),
+            LogRecord::ClockRead(time_us) => context.log_clock.stored_us = time_us,
             LogRecord::Restored => {
                 orders.refuse_open_orders();
                 context.copies.users.is_backup_unmarked = true;
@@ -371,6 +374,7 @@ fn restore_checkpoint(
         .into_iter()
         .for_each(|(nullifier, draft)| orders.restore_draft(&nullifier, Some(draft)));
     context.run = state.run;
+    context.requests = state.requests;
     state.credit.into_iter().for_each(|record| restore_credit_record(context, orders, record));
     state.users.into_iter().for_each(|record| context.restore_user_record(record));
     state.claims.into_iter().for_each(|(nullifier, claim)| watcher.watch_claim(nullifier, claim));

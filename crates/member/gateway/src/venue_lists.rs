@@ -18,7 +18,7 @@ use vireo_runtime::{FileError, FormatVersion, Priority, encode_json, read_json, 
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, Reply, Setting},
-    context::{CallResult, Caller, Completed, Completion, Context, create_argument_error},
+    context::{CallResult, Caller, Completed, Completion, Context, SyncAction, create_argument_error},
     dealers::Dealers,
 };
 
@@ -144,8 +144,9 @@ pub(crate) fn send_due_confirmations(context: &mut Context, dealers: &Dealers) {
     if !lists.unconfirmed_calls.is_empty() {
         lists.next_check_ms = context.now_ms + CONFIRMATION_INTERVAL_MS;
     }
+    // The file may precede the log's record of the change.
     for (caller, account) in calls {
-        context.send_reply(caller, Ok(get_venues(context, account)));
+        context.log.run_after_sync(SyncAction::Reply(caller, get_venues(context, account)));
     }
 }
 

@@ -63,14 +63,15 @@ async fn serve_router(mut listener: Listener, router: axum::Router) -> anyhow::R
         let (connection, address) = listener.accept_connection().await;
         let (input, Connection { stream, slot }) = (connection.create_input_monitor(), connection);
         let router = TowerToHyperService::new(router.clone());
+        let request_input = input.clone();
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(slot.clone());
-            request.extensions_mut().insert(input.clone());
+            request.extensions_mut().insert(request_input.clone());
             router.call(request)
         });
         let connection = builder.serve_connection(TokioIo::new(stream), service).with_upgrades();
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
+            if let Err(error) = input.run_with_read_ahead(connection).await {
                 tracing::debug!(%address, %error, "an HTTP connection failed");
             }
         });

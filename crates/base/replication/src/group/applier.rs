@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 
 use super::{
     directory::Checkpoint,
+    raft_log::RaftLog,
     store::Store,
     types::{AppliedState, Command, Entry, Payload, Types},
 };
@@ -64,6 +65,7 @@ struct SharedState {
 
 pub struct ApplierWorker {
     store: Store,
+    raft_log: RaftLog,
     shared: Arc<SharedState>,
     tasks: mpsc::Receiver<Task>,
 }
@@ -76,7 +78,7 @@ impl ApplierWorker {
         loop {
             match self.tasks.try_recv() {
                 Ok(Task::Apply(entry)) => {
-                    self.store.apply_entry(&entry)?;
+                    self.store.apply_entry(&entry, self.raft_log.get_receipt_time(entry.id.index))?;
                     self.shared.backlog_bytes.fetch_sub(entry.estimate_bytes(), Ordering::Relaxed);
                     applied_bytes += entry.estimate_bytes();
                     has_new_entries = true;
@@ -121,11 +123,11 @@ pub struct Applier {
 }
 
 impl Applier {
-    pub fn new(store: Store, status: Arc<Mutex<Status>>) -> (Self, ApplierWorker) {
+    pub fn new(store: Store, raft_log: RaftLog, status: Arc<Mutex<Status>>) -> (Self, ApplierWorker) {
         let (shared, (sender, tasks)) = (Arc::<SharedState>::default(), mpsc::channel());
         let applier = Self { shared: shared.clone(), status, tasks: sender };
         applier.reset_state(&store.get_checkpoint().state);
-        (applier, ApplierWorker { store, shared, tasks })
+        (applier, ApplierWorker { store, raft_log, shared, tasks })
     }
 
     /// Names the thread that runs the [`ApplierWorker`].

@@ -167,8 +167,11 @@ impl Group {
         let GroupConfig { retained_raft_bytes, checkpoint_interval, .. } = self.config;
         let path = self.directory.get_raft_log_path(checkpoint.lineage);
         let (raft_log, writer) = RaftLog::open(&path, retained_raft_bytes, checkpoint.state.last_id)?;
-        let (applier, worker) =
-            Applier::new(Store::open(self.directory.clone(), checkpoint)?, context.status.clone());
+        let (applier, worker) = Applier::new(
+            Store::open(self.directory.clone(), checkpoint)?,
+            raft_log.clone(),
+            context.status.clone(),
+        );
         let log_thread = spawn_disk_thread("raft-log", thread_exit.clone(), move || writer.run())?;
         let applier_thread =
             spawn_disk_thread("applier", thread_exit.clone(), move || worker.run(checkpoint_interval))?;

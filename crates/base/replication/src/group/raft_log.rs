@@ -10,6 +10,7 @@ use std::{
     ops::{Bound, Range, RangeBounds},
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
+    time::Instant,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,6 +58,8 @@ struct Slot {
     byte_count: usize,
     /// Set once the entry is synced.
     position: Option<LogPosition>,
+    /// When this process appended or read the entry.
+    receipt_time: Instant,
 }
 
 #[derive(Default)]
@@ -91,7 +94,12 @@ impl Content {
                     self.markers.insert(entry.id.index, voters.clone());
                 }
                 let byte_count = entry.estimate_bytes();
-                self.slots.push_back(Slot { id: entry.id, byte_count, position: None });
+                self.slots.push_back(Slot {
+                    id: entry.id,
+                    byte_count,
+                    position: None,
+                    receipt_time: Instant::now(),
+                });
                 self.cache.push_back(entry.clone());
                 self.slot_bytes += byte_count;
                 self.cached_bytes += byte_count;
@@ -255,6 +263,12 @@ impl RaftLog {
     /// Includes entries that are not yet synced.
     pub fn get_last_id(&self) -> Option<EntryId> {
         self.content.lock().get_last_id()
+    }
+
+    /// Returns when this process got the entry `index`, or the present if it no longer has it.
+    pub fn get_receipt_time(&self, index: u64) -> Instant {
+        let content = self.content.lock();
+        content.find_offset(index).map_or_else(Instant::now, |offset| content.slots[offset].receipt_time)
     }
 
     /// Returns the last marker after `applied_id`.

@@ -1,6 +1,11 @@
 //! The state machine on disk: the logs and files, with the checkpoint to which a start returns.
 
-use std::{fs, path::Path, sync::Arc, time::SystemTime};
+use std::{
+    fs,
+    path::Path,
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
 
 use vireo_runtime::{Log, RAFT_DIRECTORY, get_segment_path};
 
@@ -88,7 +93,7 @@ impl Store {
                 for entry in
                     raft_log.read_entries(applied_id.map_or(0, |id| id.index + 1)..u64::MAX, usize::MAX)?
                 {
-                    store.apply_entry(&entry)?;
+                    store.apply_entry(&entry, Instant::now())?;
                 }
                 store.streams
             }
@@ -103,13 +108,15 @@ impl Store {
         directory.write_checkpoint(&Checkpoint { lineage, state, log_ends: streams.list_log_ends() })
     }
 
-    pub fn apply_entry(&mut self, entry: &Entry) -> Result<(), StorageError> {
+    pub fn apply_entry(&mut self, entry: &Entry, receipt_time: Instant) -> Result<(), StorageError> {
         if let Payload::Command(Command::Write(bytes)) = &entry.payload {
             let operations: Vec<Operation> = borsh::from_slice(bytes).map_err(|_| {
                 let path = self.directory.get_raft_log_path(self.durable.lineage);
                 StorageError::from_damage(&path, format!("entry {} has an unknown operation", entry.id.index))
             })?;
-            operations.iter().try_for_each(|operation| self.streams.apply_operation(operation))?;
+            operations
+                .iter()
+                .try_for_each(|operation| self.streams.apply_operation(operation, receipt_time))?;
         }
         self.state.record_entry(entry);
         Ok(())
@@ -171,7 +178,7 @@ mod tests {
         let open_store =
             || Store::open(directory.clone(), directory.recover_checkpoint().unwrap().unwrap()).unwrap();
         let (mut store, log_path) = (open_store(), root.path().join("first"));
-        (2..4).for_each(|index| store.apply_entry(&create_entry(index)).unwrap());
+        (2..4).for_each(|index| store.apply_entry(&create_entry(index), Instant::now()).unwrap());
         assert_eq!(list_keys(&mut store), [2, 3]);
         let get_time = |seconds| SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
         for (index, seconds) in [(0, 100), (1, 200)] {
@@ -196,9 +203,9 @@ mod tests {
             || Store::open(directory.clone(), directory.recover_checkpoint().unwrap().unwrap()).unwrap();
 
         let mut store = open_store();
-        store.apply_entry(&create_entry(2)).unwrap();
+        store.apply_entry(&create_entry(2), Instant::now()).unwrap();
         store.write_checkpoint().unwrap();
-        (3..6).for_each(|index| store.apply_entry(&create_entry(index)).unwrap());
+        (3..6).for_each(|index| store.apply_entry(&create_entry(index), Instant::now()).unwrap());
         assert_eq!(list_keys(&mut store), [2, 3, 4, 5]);
 
         let mut store = open_store();
@@ -206,7 +213,7 @@ mod tests {
             (store.get_checkpoint().state.last_id, list_keys(&mut store)),
             (Some(create_entry(2).id), vec![2])
         );
-        (3..6).for_each(|index| store.apply_entry(&create_entry(index)).unwrap());
+        (3..6).for_each(|index| store.apply_entry(&create_entry(index), Instant::now()).unwrap());
         store.write_checkpoint().unwrap();
         assert_eq!(list_keys(&mut open_store()), [5]);
     }

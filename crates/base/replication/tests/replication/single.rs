@@ -1,5 +1,7 @@
 //! One replica without Raft.
 
+use std::time::Instant;
+
 use tokio::sync::{mpsc, oneshot};
 use vireo_replication::{MAX_WRITE_BYTES, ReplicaState, StartKind, Storage, StorageError};
 use vireo_runtime::{Log, LogCommand, Rows};
@@ -47,6 +49,22 @@ async fn write_plain_logs_and_files_without_a_raft_directory() {
         |name| Vec::from_iter(Log::open(directory.path().join(name)).unwrap().1.map(|entry| entry[0]));
     assert_eq!([MAIN_LOG, ARCHIVE_LOG, PRUNED_LOG].map(list_first_bytes), [vec![1, 2], vec![3], vec![2, 3]]);
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 5);
+}
+
+#[tokio::test]
+async fn report_when_each_log_has_received_its_last_entry() {
+    let directory = tempfile::tempdir().unwrap();
+    let storage = Storage::start(create_single_config(directory.path())).unwrap();
+    let session = storage.wait_for_session().await.unwrap();
+    let (writer, start_time) =
+        (session.open_writer(MAIN_LOG, mpsc::unbounded_channel().0).unwrap(), Instant::now());
+
+    writer.send_commands([create_append(vec![1], 0, None)]).unwrap();
+    session.commit_writes().await.unwrap();
+    let end_time = Instant::now();
+
+    assert!((start_time..=end_time).contains(&session.read_receipt_time(MAIN_LOG).await.unwrap()));
+    assert!(session.read_receipt_time(ARCHIVE_LOG).await.unwrap() <= start_time);
 }
 
 #[tokio::test]

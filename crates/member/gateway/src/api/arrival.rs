@@ -9,13 +9,19 @@ use super::Call;
 /// When a request reached the gateway's host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Arrival {
-    /// On the clock that [`Call::GetArrivalTime`] reads.
+    /// Identifies the monotonic clock of one process, which [`Call::GetArrivalTime`] reads.
+    pub clock_id: u64,
     pub time_us: u64,
-    /// Whether `time_us` may instead be the time at which the caller closed its connection.
-    pub is_upper_bound: bool,
+}
+
+impl Arrival {
+    /// The first `time_us` of a process. It leaves room for the dates of requests from before its start.
+    pub(crate) const ORIGIN_US: u64 = 1 << 44;
 }
 
 /// A call with the arrival of its request. Without one, a call counts as arriving when the core handles it.
+///
+/// If `arrival` is on the clock of another process, the call has no effect, and gets [`super::Reply::ArrivalTime`].
 #[derive(Clone, PartialEq, Eq, BorshSerialize)]
 pub struct DatedCall {
     pub arrival: Arrival,
@@ -38,7 +44,7 @@ impl Call {
     }
 
     /// Returns whether the gateway refuses the call if a later one has changed the same control.
-    pub(super) fn can_be_superseded(&self) -> bool {
+    pub(crate) fn can_be_superseded(&self) -> bool {
         match self.get_inner_call() {
             Self::SetKillSwitch { is_on, .. } => !is_on,
             Self::UpdateCreditLimits { .. } | Self::UpdateHolds { .. } | Self::ChangeUser { .. } => true,
@@ -54,7 +60,7 @@ mod tests {
 
     #[test]
     fn decode_a_date_only_as_the_outermost_wrapper() {
-        let arrival = Arrival { time_us: 1, is_upper_bound: false };
+        let arrival = Arrival { clock_id: 0, time_us: 1 };
         let add_date = |call| Call::Dated(Box::new(DatedCall { arrival, call }));
         let add_user =
             |call| Call::ForUser(Box::new(UserCall { actor: Actor::from_members_file(FIX_USER_ID), call }));

@@ -504,9 +504,7 @@ pub enum Reply {
     Users(Vec<super::User>),
     AuditEntries(super::AuditPage),
     ScopesChecked,
-    ArrivalTime {
-        time_us: u64,
-    },
+    ArrivalTime(super::Arrival),
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

@@ -38,23 +38,25 @@ struct OpenCall {
     command: Command,
     /// The copies that were sent under the call's current id.
     copy_count: u32,
-    date: Date,
+    date: Option<Date>,
 }
 
 /// A change of a control first reads the gateway's clock. Each of its copies keeps that date, however long it is delayed.
+/// Another process of the gateway replies to a copy with its own clock, on which the call is then dated by its age.
 #[derive(Clone, Copy)]
-enum Date {
-    Unneeded,
-    Unread { start_time: Instant },
-    Read(Arrival),
+struct Date {
+    start_time: Instant,
+    /// When the call's latest copy was sent.
+    send_time: Instant,
+    arrival: Option<Arrival>,
 }
 
 impl OpenCall {
     fn create_copy(&self) -> Call {
-        match self.date {
-            Date::Unneeded => self.command.call.clone(),
-            Date::Unread { .. } => Call::GetArrivalTime,
-            Date::Read(arrival) => {
+        match self.date.map(|date| date.arrival) {
+            None => self.command.call.clone(),
+            Some(None) => Call::GetArrivalTime,
+            Some(Some(arrival)) => {
                 Call::Dated(Box::new(DatedCall { arrival, call: self.command.call.clone() }))
             }
         }
@@ -187,25 +189,28 @@ impl Connection {
 
     fn add_command(&mut self, command: Command, now: Instant) {
         let needs_date = command.call.can_be_superseded() && command.call.get_arrival().is_none();
-        self.start_call(
-            command,
-            if needs_date { Date::Unread { start_time: now } } else { Date::Unneeded },
-            now,
-        );
+        let date = needs_date.then_some(Date { start_time: now, send_time: now, arrival: None });
+        self.start_call(command, date, now);
     }
 
-    fn record_date(&mut self, call_id: u64, time_us: u64) {
-        let Some(Date::Unread { start_time }) = self.calls.get(&call_id).map(|(call, _)| call.date) else {
+    fn record_date(&mut self, call_id: u64, mut date: Date, reading: Arrival) {
+        if date.arrival.is_some_and(|arrival| arrival.clock_id == reading.clock_id) {
             return;
-        };
-        let waited_us = start_time.elapsed().saturating_sub(MAX_READING_DELAY).as_micros() as u64;
-        let date = Date::Read(Arrival { time_us: time_us.saturating_sub(waited_us), is_upper_bound: false });
+        }
+        let age = (date.send_time - date.start_time)
+            .max(date.start_time.elapsed().saturating_sub(MAX_READING_DELAY));
+        date.arrival =
+            Some(Arrival { time_us: reading.time_us.saturating_sub(age.as_micros() as u64), ..reading });
         if let Some(OpenCall { command, .. }) = self.remove_call(call_id) {
-            self.schedule_call(call_id, OpenCall { command, copy_count: 0, date }, Instant::now());
+            self.schedule_call(
+                call_id,
+                OpenCall { command, copy_count: 0, date: Some(date) },
+                Instant::now(),
+            );
         }
     }
 
-    fn start_call(&mut self, command: Command, date: Date, send_time: Instant) {
+    fn start_call(&mut self, command: Command, date: Option<Date>, send_time: Instant) {
         self.next_call_id += 1;
         self.schedule_call(self.next_call_id, OpenCall { command, copy_count: 0, date }, send_time);
     }
@@ -252,10 +257,10 @@ impl Connection {
     }
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
-        if let Ok(Reply::ArrivalTime { time_us }) = reply
-            && self.calls.get(&call_id).is_some_and(|(call, _)| call.command.call.can_be_superseded())
+        if let Ok(Reply::ArrivalTime(reading)) = reply
+            && let Some(date) = self.calls.get(&call_id).and_then(|(call, _)| call.date)
         {
-            return self.record_date(call_id, time_us);
+            return self.record_date(call_id, date, reading);
         }
         let Some(OpenCall { command, copy_count, date }) = self.remove_call(call_id) else { return };
         if let (Ok(reply), Some(_)) = (&reply, command.call.get_setting()) {
@@ -313,6 +318,7 @@ impl Connection {
                 self.remove_call(call_id).filter(|call| !call.command.reply_sender.is_closed())
             {
                 call.copy_count += 1;
+                call.date = call.date.map(|date| Date { send_time: now, ..date });
                 due_calls.push((call_id, call.create_copy()));
                 self.schedule_call(call_id, call, now + RESEND_INTERVAL);
             }

@@ -87,6 +87,7 @@ impl Context {
                 self.adopt_users(&copy.users);
                 self.mark_unordered_changes(copy.written_unix_ms);
                 self.mark_older_disk();
+                self.mark_lost_changes();
                 changed_accounts = self.adopt_controls(version, copy);
             }
             self.finish_reading_users();

@@ -85,6 +85,7 @@ impl Context {
             for (_, version, copy) in self.copies.client.take_fetched_values(CREDIT_INDEX.., min_version) {
                 self.adopt_credit(version, copy);
                 self.mark_older_disk();
+                self.mark_lost_changes();
             }
             let (is_copied, copies) =
                 (|| self.copies.client.is_copied(CREDIT_INDEX), &mut self.copies.credit);

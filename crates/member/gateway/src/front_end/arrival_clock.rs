@@ -7,24 +7,48 @@ use std::{
     time::{Duration, Instant},
 };
 
-use nix::sys::{
-    socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt::ReceiveTimestampns},
-    time::TimeSpec,
+use nix::{
+    getsockopt_impl, libc, sockopt_impl,
+    sys::{
+        socket::{
+            ControlMessageOwned, MsgFlags, getsockopt, recvmsg, setsockopt, sockopt::ReceiveTimestampns,
+        },
+        time::TimeSpec,
+    },
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::{TcpListener, TcpStream};
 
-/// The origin is a Unix time, so that the readings of a gateway's successive processes are comparable.
-static ORIGIN: LazyLock<(Instant, Duration)> = LazyLock::new(|| (Instant::now(), read_kernel_time()));
+use crate::api::Arrival;
 
-/// Reads the clock of the kernel's packet timestamps.
-fn read_kernel_time() -> Duration {
-    clock_gettime(ClockId::Realtime).try_into().unwrap_or_default()
+/// The clock's id, and the instant at which it showed [`Arrival::ORIGIN_US`].
+static ORIGIN: LazyLock<(u64, Instant)> = LazyLock::new(|| (rand::random(), Instant::now()));
+
+// The start of `struct tcp_info`. Its first byte is `tcpi_state`, and its last word `tcpi_last_data_recv`, in ms.
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 14]);
+const TCP_ESTABLISHED: u8 = 1;
+/// `tcpi_last_data_recv` counts ticks, of which the kernel has at least 100 a second.
+const MAX_TICK: Duration = Duration::from_millis(10);
+const MAX_READING_GAP_US: u64 = 100;
+
+/// Reads this clock and that of the kernel's packet timestamps, until no preemption has separated the two readings.
+fn read_both_clocks() -> (u64, Duration) {
+    loop {
+        let time_us = read_arrival_clock().time_us;
+        let kernel_time = clock_gettime(ClockId::Realtime).try_into().unwrap_or_default();
+        if read_arrival_clock().time_us - time_us <= MAX_READING_GAP_US {
+            return (time_us, kernel_time);
+        }
+    }
+}
+
+pub(super) fn get_clock_id() -> u64 {
+    ORIGIN.0
 }
 
 /// Never decreases within a process.
-pub(crate) fn read_arrival_clock_us() -> u64 {
-    (ORIGIN.1 + ORIGIN.0.elapsed()).as_micros() as u64
+pub(crate) fn read_arrival_clock() -> Arrival {
+    Arrival { clock_id: ORIGIN.0, time_us: Arrival::ORIGIN_US + ORIGIN.1.elapsed().as_micros() as u64 }
 }
 
 /// Makes the kernel date the input of each connection, also before it is accepted.
@@ -32,13 +56,23 @@ pub(super) fn enable_timestamps(listener: &TcpListener) -> io::Result<()> {
     Ok(setsockopt(listener, ReceiveTimestampns, &true)?)
 }
 
+/// Returns a lower bound on the time since the last data of a connection whose input has ended, and otherwise zero.
+fn read_closed_input_age(stream: &TcpStream) -> io::Result<Duration> {
+    let [first_word, .., last_data_age_ms] = getsockopt(stream, TcpInfo)?;
+    let age = Duration::from_millis(last_data_age_ms.into()).saturating_sub(MAX_TICK);
+    Ok(if first_word.to_ne_bytes()[0] == TCP_ESTABLISHED { Duration::ZERO } else { age })
+}
+
 /// Returns the number of bytes read into `buffer`, and the time at which the last of them reached the host.
 pub(super) fn read_dated_bytes(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, u64)> {
     let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
     let message = recvmsg::<()>(stream.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty())?;
+    // The kernel merges the end of input, and its timestamp, into unread bytes.
+    let min_age = read_closed_input_age(stream)?;
+    let (now_us, kernel_time) = read_both_clocks();
     let age = match message.cmsgs()?.next() {
-        Some(ControlMessageOwned::ScmTimestampns(time)) => read_kernel_time().saturating_sub(time.into()),
+        Some(ControlMessageOwned::ScmTimestampns(time)) => kernel_time.saturating_sub(time.into()),
         _ => Duration::ZERO,
     };
-    Ok((message.bytes, read_arrival_clock_us().saturating_sub(age.as_micros() as u64)))
+    Ok((message.bytes, now_us.saturating_sub(age.max(min_age).as_micros() as u64)))
 }

@@ -4,28 +4,22 @@ use std::{
     io::{self, IoSlice},
     net::Shutdown,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
-use futures_util::FutureExt;
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
+    io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
     sync::oneshot,
-    task::unconstrained,
-    time::{Instant, Sleep, sleep, timeout},
+    time::{Instant, Sleep, sleep},
 };
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
-use super::{ConnectionSlot, Protocol, arrival_clock::read_dated_bytes};
-use crate::api::Arrival;
+use super::{ConnectionSlot, InputMonitor, Protocol};
 
 /// Without these two limits, the kernel grows each of a socket's buffers to several MiB.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 16 << 10;
@@ -46,49 +40,14 @@ impl Connection {
             Either::Left(socket) => socket,
             Either::Right(tls) => tls.get_ref().0,
         };
-        InputMonitor { stream: socket.stream.clone(), arrival_us: socket.arrival_us.clone() }
-    }
-}
-
-/// Detects the end of a connection's input without reading it. The socket stays open while a monitor exists.
-#[derive(Clone)]
-pub struct InputMonitor {
-    stream: Arc<TcpStream>,
-    arrival_us: Arc<AtomicU64>,
-}
-
-impl InputMonitor {
-    /// Returns the arrival of the bytes that were last read. The kernel merges the end of input, and its time, into unread ones.
-    pub fn get_arrival(&self) -> Arrival {
-        let is_upper_bound = unconstrained(self.wait_until_closed()).now_or_never().is_some();
-        Arrival { time_us: self.arrival_us.load(Ordering::Relaxed), is_upper_bound }
-    }
-
-    async fn wait_until_closed(&self) {
-        // This interest includes the end of input but, unlike `READABLE`, no unread bytes, such as TLS's closing message.
-        _ = self.stream.ready(Interest::PRIORITY).await;
-    }
-
-    /// Returns the output of `future`, or `None` after `duration` or once the peer has closed its sending side.
-    pub async fn run_until_closed<T>(
-        &self,
-        duration: Duration,
-        future: impl Future<Output = T>,
-    ) -> Option<T> {
-        tokio::select! {
-            biased;
-            result = timeout(duration, future) => result.ok(),
-            () = self.wait_until_closed() => None,
-        }
+        socket.input.clone()
     }
 }
 
 /// A TCP stream whose reads and writes fail once `eviction` has completed.
 pub struct Socket {
-    stream: Arc<TcpStream>,
+    input: InputMonitor,
     protocol: Protocol,
-    /// When the bytes that were last read reached the host.
-    arrival_us: Arc<AtomicU64>,
     eviction: oneshot::Receiver<()>,
     /// Present once the sending side is shut down: the timer that ends the shutdown, and its latest deadline.
     drain: Option<(Pin<Box<Sleep>>, Instant)>,
@@ -106,7 +65,7 @@ impl Socket {
         options.set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
         options.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         options.set_tcp_user_timeout(Some(protocol.get_write_timeout()))?;
-        Ok(Self { stream: Arc::new(stream), protocol, arrival_us: Arc::default(), eviction, drain: None })
+        Ok(Self { input: InputMonitor::new(stream), protocol, eviction, drain: None })
     }
 
     /// Also registers the task of `context` to be woken by an eviction.
@@ -114,20 +73,14 @@ impl Socket {
         if self.eviction.is_terminated() || Pin::new(&mut self.eviction).poll(context).is_ready() {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "evicted by a newer connection"));
         }
-        Ok(&self.stream)
+        Ok(&self.input.stream)
     }
 
-    /// Runs `transfer_bytes` whenever `poll_ready` allows, until it does not block.
-    fn poll_transfer(
-        &mut self,
-        context: &mut Context,
-        poll_ready: fn(&TcpStream, &mut Context) -> Poll<io::Result<()>>,
-        mut transfer_bytes: impl FnMut(&TcpStream) -> io::Result<usize>,
-    ) -> Poll<io::Result<usize>> {
+    fn poll_send(&mut self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
         let stream = self.get_stream(context)?;
         loop {
-            ready!(poll_ready(stream, context))?;
-            match transfer_bytes(stream) {
+            ready!(stream.poll_write_ready(context))?;
+            match stream.try_write_vectored(slices) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -141,18 +94,8 @@ impl AsyncRead for Socket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let mut arrival_us = 0;
-        let byte_count = ready!(self.poll_transfer(context, TcpStream::poll_read_ready, |stream| {
-            let read_bytes = || read_dated_bytes(stream, buffer.initialize_unfilled());
-            let (byte_count, time_us) = stream.try_io(Interest::READABLE, read_bytes)?;
-            arrival_us = time_us;
-            Ok(byte_count)
-        }))?;
-        buffer.advance(byte_count);
-        if byte_count > 0 {
-            self.arrival_us.store(arrival_us, Ordering::Relaxed);
-        }
-        Poll::Ready(Ok(()))
+        self.get_stream(context)?;
+        self.input.poll_read(context, buffer)
     }
 }
 
@@ -166,10 +109,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        match ready!(
-            self.poll_transfer(context, TcpStream::poll_write_ready, |stream| stream
-                .try_write_vectored(slices))
-        ) {
+        match ready!(self.poll_send(context, slices)) {
             // The peer's remaining requests must still run, and a read fails after the last of them.
             Err(error)
                 if self.protocol.outlives_peer()

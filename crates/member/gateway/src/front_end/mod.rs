@@ -8,6 +8,7 @@ mod budget;
 mod clock;
 mod connection;
 mod credentials;
+mod input;
 mod listener;
 mod readiness;
 mod sessions;
@@ -16,11 +17,12 @@ mod trades;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-pub(crate) use arrival_clock::read_arrival_clock_us;
+pub(crate) use arrival_clock::read_arrival_clock;
 pub use budget::{BudgetExceeded, ByteBudget, Reservation};
 pub use clock::LedgerClock;
-pub use connection::{Connection, InputMonitor, Socket};
+pub use connection::{Connection, Socket};
 pub use credentials::{Credentials, Identity, Principal};
+pub use input::InputMonitor;
 pub use listener::Listener;
 pub use readiness::{RECONNECTION_PERIOD, Readiness};
 pub use sessions::{SessionGuard, Sessions};

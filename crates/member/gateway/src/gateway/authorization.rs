@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     accounts::{AccountIndex, Accounts, BOND_ACCOUNT},
-    api::{Actor, ApiError, Arrival, AuditAction, Call, DatedCall, ErrorCode, Requirement, Scopes, UserCall},
+    api::{Actor, ApiError, AuditAction, Call, DatedCall, ErrorCode, Reply, Requirement, Scopes, UserCall},
     context::{CallResult, Caller},
 };
 
@@ -89,27 +89,20 @@ fn describe_change(call: &Call) -> Option<AuditAction> {
 }
 
 impl GatewayCore {
-    /// Returns whether an earlier process has turned the kill switch on since `arrival_us`.
-    fn precedes_stored_kill_switch(&self, account: AccountIndex, arrival_us: u64) -> bool {
-        let (context, age_ms) = (&self.context, (self.read_arrival_clock_us() - arrival_us) / 1_000);
-        let on_unix_ms =
-            context.log.kill_switch_end_times_ms.get(&context.accounts[account].keys.get_account());
-        arrival_us < self.start_us
-            && context.accounts[account].controls.is_kill_switch_on
-            && on_unix_ms
-                .is_some_and(|unix_ms| context.get_receipt_time_ms() < unix_ms.saturating_add(age_ms))
-    }
-
     pub(super) fn authorize_and_execute(&mut self, caller: Caller, call: Call) -> CallResult {
-        let now_us = self.read_arrival_clock_us();
-        let (stated_arrival, call) = match call {
+        let (now, log_clock) = ((self.arrival_clock)(self.context.now_ms), self.context.log_clock);
+        let now_us = log_clock.convert_time_us(now.time_us);
+        let (stated_arrival_us, call) = match call {
+            Call::Dated(dated) if dated.arrival.clock_id != now.clock_id => {
+                return Ok(Some(Reply::ArrivalTime(now)));
+            }
             Call::Dated(dated) => {
                 let DatedCall { arrival, call } = *dated;
-                (Some(Arrival { time_us: arrival.time_us.min(now_us), ..arrival }), call)
+                (Some(log_clock.convert_time_us(arrival.time_us).min(now_us)), call)
             }
             call => (None, call),
         };
-        let arrival = stated_arrival.unwrap_or(Arrival { time_us: now_us, is_upper_bound: false });
+        let arrival_us = stated_arrival_us.unwrap_or(now_us);
         let (named_actor, call) = match call {
             Call::ForUser(user_call) => {
                 let UserCall { actor, call } = *user_call;
@@ -127,33 +120,34 @@ impl GatewayCore {
         if matches!(call, Call::SetVenues { .. }) && !context.copies.is_restored() {
             return Err(create_unread_copies_error());
         }
+        // Only the copies show whether a later disk has changed the control since.
+        if is_provisional && call.can_be_superseded() && arrival_us < log_clock.get_start_us() {
+            return Err(create_unread_copies_error());
+        }
         context.accounts.subscribe_idle_reader(&caller.key);
         let (account, accepted_scopes) = (authority.account, authority.accepted_scopes);
         let setting = call.get_setting().map(|(_, setting)| setting);
         let Some(write) = ControlWrite::from_call(&call) else {
-            return self.execute_call(caller, authority, arrival.time_us, call);
+            return self.execute_call(caller, authority, arrival_us, call);
         };
+        let (key, control_order) = (context.accounts[account].keys.get_account(), &context.requests.controls);
         // A front end's call ids do not follow the arrivals of its requests.
         let is_repeat = |setting: &_| {
             context.accounts[account].has_applied_call(caller, *setting)
-                && !stated_arrival
-                    .is_some_and(|arrival| self.control_order.is_latest(account, *setting, arrival))
+                && !stated_arrival_us.is_some_and(|time_us| control_order.is_latest(&key, *setting, time_us))
         };
         if let Some(setting) = setting.filter(is_repeat) {
             return self.report_setting(caller, account, setting);
         }
-        if self.control_order.is_superseded(account, &write, arrival)
-            || (matches!(call, Call::SetKillSwitch { is_on: false, .. })
-                && self.precedes_stored_kill_switch(account, arrival.time_us))
-        {
+        if control_order.is_superseded(&key, &write, arrival_us) {
             return Err(create_superseded_error());
         }
         let (action, actor) = (describe_change(&call), authority.get_actor(&self.context.accounts, caller));
         if let Some(setting) = setting {
             self.context.save_setting_version(account, setting, None);
         }
-        let reply = self.execute_call(caller, authority, arrival.time_us, call)?;
-        self.control_order.record_change(account, write, arrival.time_us, now_us);
+        let reply = self.execute_call(caller, authority, arrival_us, call)?;
+        self.context.save_request_record(write.into_record(key, arrival_us, now_us));
         let Some(action) = action else { return Ok(reply) };
         self.context.append_audit_entry(account, actor.user_id.clone(), action);
         if let Some(setting) = setting {

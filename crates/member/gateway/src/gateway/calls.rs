@@ -3,7 +3,7 @@
 use vireo_crypto::PublicKey;
 use vireo_protocol::{ChangeAction, check_count};
 
-use super::{GatewayCore, authorization::Authority};
+use super::{GatewayCore, authorization::Authority, waiting_orders::OrderRecord};
 use crate::{
     accounts::AccountIndex,
     api::{ApiError, Call, ErrorCode, GatewayRequest, MAX_CALLS_PER_MESSAGE, NewOrder, Reply, Setting},
@@ -62,8 +62,8 @@ impl GatewayCore {
         self.context.get_receipt_time_ms().max(ledger_unix_ms.unwrap_or(0))
     }
 
-    pub(super) fn read_arrival_clock_us(&self) -> u64 {
-        (self.arrival_clock)(self.context.now_ms)
+    pub(super) fn read_log_clock_us(&self) -> u64 {
+        self.context.log_clock.convert_time_us((self.arrival_clock)(self.context.now_ms).time_us)
     }
 
     fn submit_order(
@@ -73,9 +73,9 @@ impl GatewayCore {
         order: NewOrder,
         kind: SubmissionKind,
     ) -> CallResult {
-        let (unix_ms, now_us) = (self.get_receipt_time_ms(), self.read_arrival_clock_us());
-        let (Self { context, orders, reads, waiting_orders, .. }, order_id) = (self, order.order_id.clone());
-        let waiting = waiting_orders.get_order(account, &order_id, arrival_us);
+        let (unix_ms, now_us) = (self.get_receipt_time_ms(), self.read_log_clock_us());
+        let (Self { context, orders, reads, .. }, order_id) = (self, order.order_id.clone());
+        let waiting = context.get_waiting_order(account, &order_id, arrival_us);
         if kind == SubmissionKind::Resumed {
             context.accounts[account].held_orders.mark_resumed(&order_id);
         }
@@ -89,7 +89,7 @@ impl GatewayCore {
         if matches!(result, Err(ApiError { code: ErrorCode::Overloaded, .. })) {
             return result;
         }
-        waiting_orders.remove_order(account, &order_id);
+        context.remove_waiting_order(account, &order_id);
         let is_cancelled = context.accounts[account].held_orders.remove_order(&order_id) || is_cancelled;
         if is_cancelled && result.is_ok() {
             orders.stop_order(context, account, &order_id);
@@ -101,7 +101,7 @@ impl GatewayCore {
     fn defer_if_announced(&self, account: AccountIndex, order_id: &str, result: CallResult) -> CallResult {
         match result {
             Err(ApiError { code: ErrorCode::NotFound, .. })
-                if self.waiting_orders.is_announced(account, order_id) =>
+                if self.context.find_announced_order(account, order_id).is_some() =>
             {
                 Err(ApiError::new(
                     ErrorCode::Unavailable,
@@ -133,10 +133,10 @@ impl GatewayCore {
         arrival_us: u64,
         call: Call,
     ) -> CallResult {
-        let (account, now_us) = (authority.account, self.read_arrival_clock_us());
-        let Self { context, orders, dealers, payments, watcher, reads, waiting_orders, .. } = self;
+        let (account, now_us) = (authority.account, self.read_log_clock_us());
+        let Self { context, orders, dealers, payments, watcher, reads, .. } = self;
         match call {
-            Call::GetArrivalTime => Ok(Some(Reply::ArrivalTime { time_us: now_us })),
+            Call::GetArrivalTime => Ok(Some(Reply::ArrivalTime((self.arrival_clock)(context.now_ms)))),
             Call::GetControls { .. }
             | Call::ListUsers { .. }
             | Call::ChangeUser { .. }
@@ -169,7 +169,8 @@ impl GatewayCore {
                     orders.cancel_orders(context, account);
                 }
                 if is_on || context.accounts[account].controls.is_kill_switch_on {
-                    waiting_orders.record_kill_switch(account, if is_on { now_us } else { arrival_us });
+                    let on_us = if is_on { now_us } else { arrival_us };
+                    context.save_order_record(account, OrderRecord::KillSwitchWasOn(on_us));
                     let unix_ms = self.get_receipt_time_ms();
                     self.context.record_kill_switch_use(account, unix_ms);
                 } else {
@@ -194,7 +195,7 @@ impl GatewayCore {
             }
             Call::AnnounceOrder { order_id, .. } => {
                 if account >= context.complete_account_count {
-                    waiting_orders.announce_order(account, order_id, arrival_us)?;
+                    context.announce_order(account, order_id, arrival_us)?;
                 }
                 Ok(Some(Reply::OrderHeld))
             }
@@ -204,10 +205,10 @@ impl GatewayCore {
                     Call::CancelOrder { order_id, .. } => {
                         orders.stop_order(context, account, &order_id);
                         context.accounts[account].held_orders.cancel_order(&order_id);
-                        waiting_orders.cancel_order(account, &order_id, now_us);
+                        context.cancel_waiting_order(account, &order_id, now_us);
                     }
                     Call::SubmitOrder { order, .. } => {
-                        waiting_orders.announce_order(account, order.order_id, arrival_us)?
+                        context.announce_order(account, order.order_id, arrival_us)?
                     }
                     _ => {}
                 }
@@ -235,7 +236,7 @@ impl GatewayCore {
             Call::RequestPrices { order, .. } => orders.request_prices(context, caller, account, order),
             Call::GetPrices { order_id, .. } => orders.price_requests.get_prices(context, account, &order_id),
             Call::AcceptPrice { order_id, dealer, quote_id, .. } => {
-                let is_cancelled = waiting_orders.get_order(account, &order_id, arrival_us).is_cancelled
+                let is_cancelled = context.get_waiting_order(account, &order_id, arrival_us).is_cancelled
                     && !orders.has_order(context, account, &order_id);
                 let reply = orders.accept_price(
                     context,
@@ -258,7 +259,7 @@ impl GatewayCore {
                     orders.insert_held_order(context, account, order)?;
                 }
                 if !orders.has_order(context, account, &order_id) {
-                    waiting_orders.cancel_order(account, &order_id, now_us);
+                    context.cancel_waiting_order(account, &order_id, now_us);
                 }
                 let result = orders.cancel_order(context, reads, caller, account, order_id.clone());
                 self.defer_if_announced(account, &order_id, result)

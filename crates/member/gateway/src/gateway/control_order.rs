@@ -5,20 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use vireo_crypto::{Digest, hash};
+use borsh::{BorshDeserialize, BorshSerialize};
+use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::MemberId;
 use vireo_protocol::Nullifier;
 
-use crate::{
-    accounts::AccountIndex,
-    api::{ApiError, Arrival, Call, ErrorCode, Setting},
-};
+use super::request_history::RequestRecord;
+use crate::api::{ApiError, Call, ErrorCode, Setting};
 
 /// Past this many, an account's [`Change`]s are merged into that of [`Control::All`].
 const MAX_CHANGES_PER_ACCOUNT: usize = 4_096;
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Control {
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Control {
     /// Every control that can be superseded.
     All,
     Whole(Setting),
@@ -30,8 +29,8 @@ enum Control {
     User(String),
 }
 
-#[derive(Clone, Copy)]
-struct Change {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Change {
     call_digest: Digest,
     arrival_us: u64,
     applied_us: u64,
@@ -83,55 +82,59 @@ impl ControlWrite {
         conflicting.push(Control::All);
         Some(Self { call_digest: compute_digest(), changed, conflicting })
     }
+
+    pub fn into_record(self, account: PublicKey, arrival_us: u64, applied_us: u64) -> RequestRecord {
+        let change = Change { call_digest: self.call_digest, arrival_us, applied_us };
+        RequestRecord::ControlsChanged(account, self.changed, change)
+    }
 }
 
 pub(super) fn create_superseded_error() -> ApiError {
-    let message =
-        "a later request has changed this control, so this one has no effect; read the control again";
+    let message = "a request that may be later has changed this control, so this one has no effect; read the control again";
     ApiError::new(ErrorCode::Conflict, message)
 }
 
-/// The latest change of each control by this process.
-#[derive(Default)]
-pub(super) struct ControlOrder(BTreeMap<AccountIndex, BTreeMap<Control, Change>>);
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ControlOrder {
+    /// The latest change of each control, by account.
+    changes: BTreeMap<PublicKey, BTreeMap<Control, Change>>,
+    /// `changes` may lack any change before this time.
+    pub lost_changes_end_us: u64,
+}
 
 impl ControlOrder {
-    fn get_change(&self, account: AccountIndex, control: &Control) -> Option<&Change> {
-        self.0.get(&account)?.get(control)
+    fn get_change(&self, account: &PublicKey, control: &Control) -> Option<&Change> {
+        self.changes.get(account)?.get(control)
     }
 
-    /// Returns whether `arrival` follows that of every call that has replaced `setting`.
-    pub fn is_latest(&self, account: AccountIndex, setting: Setting, arrival: Arrival) -> bool {
+    /// Returns whether `arrival_us` follows that of every call that has replaced `setting`.
+    pub fn is_latest(&self, account: &PublicKey, setting: Setting, arrival_us: u64) -> bool {
         (self.get_change(account, &Control::Whole(setting)))
-            .is_some_and(|change| change.arrival_us < arrival.time_us)
+            .is_some_and(|change| change.arrival_us < arrival_us)
     }
 
-    pub fn is_superseded(&self, account: AccountIndex, write: &ControlWrite, arrival: Arrival) -> bool {
+    pub fn is_superseded(&self, account: &PublicKey, write: &ControlWrite, arrival_us: u64) -> bool {
         write.conflicting.iter().any(|control| {
-            self.get_change(account, control).is_some_and(|change| {
-                // Turning the switch off must follow the effect of turning it on, and not only its request.
-                let must_follow_effect = arrival.is_upper_bound || *control == Control::KillSwitchOn;
-                let min_time_us = if must_follow_effect { change.applied_us } else { change.arrival_us };
-                change.call_digest != write.call_digest && arrival.time_us < min_time_us
-            })
+            arrival_us < self.lost_changes_end_us
+                || self.get_change(account, control).is_some_and(|change| {
+                    // Turning the switch off must follow the effect of turning it on, and not only its request.
+                    let min_time_us =
+                        if *control == Control::KillSwitchOn { change.applied_us } else { change.arrival_us };
+                    change.call_digest != write.call_digest && arrival_us < min_time_us
+                })
         })
     }
 
-    pub fn record_change(
-        &mut self,
-        account: AccountIndex,
-        write: ControlWrite,
-        arrival_us: u64,
-        applied_us: u64,
-    ) {
-        let (changes, call_digest) = (self.0.entry(account).or_default(), write.call_digest);
-        for control in write.changed {
-            let arrival_us = changes.get(&control).map_or(0, |change| change.arrival_us).max(arrival_us);
-            changes.insert(control, Change { call_digest, arrival_us, applied_us });
+    pub fn record_change(&mut self, account: PublicKey, controls: Vec<Control>, change: Change) {
+        let changes = self.changes.entry(account).or_default();
+        for control in controls {
+            let arrival_us =
+                changes.get(&control).map_or(0, |earlier| earlier.arrival_us).max(change.arrival_us);
+            changes.insert(control, Change { arrival_us, ..change });
         }
         if changes.len() > MAX_CHANGES_PER_ACCOUNT {
             changes.retain(|control, _| matches!(control, Control::Whole(_)));
-            changes.insert(Control::All, Change { call_digest, arrival_us: applied_us, applied_us });
+            changes.insert(Control::All, Change { arrival_us: change.applied_us, ..change });
         }
     }
 }

@@ -6,10 +6,11 @@ mod changes;
 mod control_order;
 mod early_calls;
 mod ledger_updates;
+mod request_history;
 mod update_queue;
 mod waiting_orders;
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Instant};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha12Rng};
 use vireo_issuer::api::{IssuerReply, IssuerResponse};
@@ -29,10 +30,11 @@ use vireo_runtime::{
 };
 use vireo_wallet::Allocation;
 
-use self::{control_order::ControlOrder, update_queue::UpdateQueue, waiting_orders::WaitingOrders};
+pub(crate) use self::request_history::{LogClock, RequestHistory, RequestRecord};
+use self::update_queue::UpdateQueue;
 use crate::{
     accounts::{Accounts, Holder},
-    api::{Call, EventKind, Failure, MembersFile, Reply},
+    api::{Arrival, Call, EventKind, Failure, MembersFile, Reply},
     auctions::AuctionRecorder,
     clock::WallClock,
     context::{Caller, Completed, Completion, Context, SyncAction},
@@ -42,7 +44,7 @@ use crate::{
     distributions::Distributions,
     event_buffer::EventBuffer,
     event_cache::EventCache,
-    front_end::{Directory, LedgerClock, read_arrival_clock_us},
+    front_end::{Directory, LedgerClock, read_arrival_clock},
     history::History,
     ledger_clients::LedgerClients,
     log::LogWriter,
@@ -56,9 +58,6 @@ use crate::{
     watcher::Watcher,
 };
 
-/// The origin of the arrival clock without front ends. It leaves room for the dates of requests from before the start.
-const SIMULATED_START_US: u64 = 1 << 40;
-
 pub struct GatewayCore {
     context: Context,
     orders: Orders,
@@ -71,13 +70,9 @@ pub struct GatewayCore {
     ledger_updates: UpdateQueue,
     event_cache: EventCache,
     early_calls: Vec<(Caller, Call)>,
-    control_order: ControlOrder,
-    waiting_orders: WaitingOrders,
     ledger_clock: Option<LedgerClock>,
-    /// Returns the time of the clock of [`crate::api::Arrival`], given the current `now_ms`.
-    arrival_clock: fn(u64) -> u64,
-    /// On that clock.
-    start_us: u64,
+    /// Reads the clock of [`Arrival`], given the current `now_ms`.
+    arrival_clock: fn(u64) -> Arrival,
     is_lease_missing: bool,
 }
 
@@ -121,6 +116,8 @@ impl GatewayCore {
                     .random(),
             ),
             log: LogWriter::new(*node.configuration.get_network_id()),
+            log_clock: LogClock::NEW,
+            requests: RequestHistory::default(),
             events: EventBuffer::new(rng.random()),
             metrics: Default::default(),
             replies: Default::default(),
@@ -152,11 +149,8 @@ impl GatewayCore {
             ledger_updates: UpdateQueue::new(restored.updates),
             event_cache,
             early_calls: Vec::new(),
-            control_order: ControlOrder::default(),
-            waiting_orders: WaitingOrders::default(),
             ledger_clock: None,
-            arrival_clock: |now_ms| SIMULATED_START_US + now_ms * 1_000,
-            start_us: SIMULATED_START_US,
+            arrival_clock: |now_ms| Arrival { clock_id: 0, time_us: Arrival::ORIGIN_US + now_ms * 1_000 },
             is_lease_missing: false,
         })
     }
@@ -226,9 +220,18 @@ impl GatewayCore {
     }
 
     /// Shares `ledger_clock` and the process's arrival clock with the front ends, which date their calls by them.
-    pub(crate) fn with_ledger_clock(self, ledger_clock: LedgerClock) -> Self {
-        let (arrival_clock, start_us) = (|_| read_arrival_clock_us(), read_arrival_clock_us());
-        Self { ledger_clock: Some(ledger_clock), arrival_clock, start_us, ..self }
+    ///
+    /// This replica has received the log's last entry by `log_receipt_time`.
+    pub(crate) fn with_front_end_clocks(
+        mut self,
+        ledger_clock: LedgerClock,
+        log_receipt_time: Instant,
+    ) -> Self {
+        let (log_age_us, start_us) =
+            (log_receipt_time.elapsed().as_micros() as u64, read_arrival_clock().time_us);
+        let receipt_us = start_us.saturating_sub(log_age_us);
+        self.context.log_clock = LogClock { receipt_us, start_us, ..self.context.log_clock };
+        Self { ledger_clock: Some(ledger_clock), arrival_clock: |_| read_arrival_clock(), ..self }
     }
 
     pub(crate) fn with_venue_lists(mut self, lists: VenueLists) -> Self {
@@ -473,7 +476,7 @@ impl GatewayCore {
         self.advance_copies();
         self.apply_ledger_updates();
         self.release_early_calls();
-        self.waiting_orders.expire_announcements(self.context.now_ms, self.context.complete_account_count);
+        self.context.expire_announcements();
         self.event_cache.advance(self.context.now_ms, &self.context.log);
         self.dealers.prepare_round(&mut self.context);
         let starved_payments = self
@@ -500,6 +503,8 @@ impl GatewayCore {
         dealers.finish_round(context);
         send_due_confirmations(context, dealers);
         watcher.advance(context);
+        context.log.clock_us =
+            context.log_clock.convert_time_us((self.arrival_clock)(context.now_ms).time_us);
         flush_log(context, orders, dealers, watcher);
         for (caller, batch) in context.events.serve_polls(context.now_ms) {
             context.send_reply(caller, Ok(Reply::Events(batch)));

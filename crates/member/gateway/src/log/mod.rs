@@ -21,6 +21,7 @@ use crate::{
     distributions::{Delivery, Entitlements},
     failures::{FailureTags, TagAliases},
     finished::Finished,
+    gateway::{RequestHistory, RequestRecord},
     history::RecentRows,
     quote_records::{LegacyAnswerRecord, QuoteRecord},
     trades::PendingTrades,
@@ -136,6 +137,9 @@ pub(crate) enum LogRecord {
     User(UserRecord),
     /// No later entry, row or event depends on a higher header until the next of these. It is repeated in each generation.
     HeaderHeld(HeldHeader),
+    Request(RequestRecord),
+    /// A reading of the log's clock, in µs, which is no later than its entry and no earlier than any time before it.
+    ClockRead(u64),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -221,6 +225,7 @@ pub(crate) struct CheckpointState {
     pub credit: Vec<CreditRecord>,
     pub attempt_drafts: Vec<(Nullifier, Arc<AttemptDraft>)>,
     pub run: Option<RunProgress>,
+    pub requests: RequestHistory,
     pub users: Vec<UserRecord>,
     /// By seller.
     pub late_deliveries: Vec<(PublicKey, Delivery)>,

@@ -67,6 +67,8 @@ pub(crate) struct LogWriter {
     pub copy_progress: CopyProgress,
     /// The latest [`LogRecord::KillSwitchEnded`] of each account, which is repeated likewise.
     pub kill_switch_end_times_ms: BTreeMap<PublicKey, u64>,
+    /// The next [`LogRecord::ClockRead`].
+    pub clock_us: u64,
 }
 
 impl LogWriter {
@@ -87,6 +89,7 @@ impl LogWriter {
             stage: CheckpointStage::Idle,
             copy_progress: CopyProgress::default(),
             kill_switch_end_times_ms: BTreeMap::new(),
+            clock_us: 0,
         }
     }
 
@@ -127,8 +130,12 @@ impl LogWriter {
         if is_entry_due {
             self.changes.push(record);
         } else {
-            let entry = encode(&(self.create_header(EntryKind::Changes), vec![record]));
-            effects.append_entry(entry, self.generation, None);
+            let changes = vec![record, LogRecord::ClockRead(self.clock_us)];
+            effects.append_entry(
+                encode(&(self.create_header(EntryKind::Changes), changes)),
+                self.generation,
+                None,
+            );
         }
     }
 
@@ -189,6 +196,7 @@ impl LogWriter {
         self.reserve_entry(now_ms, pressure);
         self.is_entry_reserved = false;
         self.is_entry_urgent = false;
+        self.changes.push(LogRecord::ClockRead(self.clock_us));
         let entry = encode(&(self.create_header(EntryKind::Changes), &self.changes));
         for change in self.changes.drain(..) {
             if let LogRecord::Copied(progress) = change {
@@ -244,7 +252,8 @@ impl LogWriter {
             effects.append_entry(entry, self.generation, on_synced);
             return CheckpointStage::Writing(parts);
         }
-        let mut changes = vec![LogRecord::Copied(self.copy_progress.clone())];
+        let mut changes =
+            vec![LogRecord::Copied(self.copy_progress.clone()), LogRecord::ClockRead(self.clock_us)];
         let end_times_ms = self.kill_switch_end_times_ms.iter();
         changes.extend(end_times_ms.map(|(key, end_ms)| LogRecord::KillSwitchEnded(*key, *end_ms)));
         effects.append_entry(

@@ -46,6 +46,7 @@ impl Replica<'_> {
         // The files are current once a read has returned.
         let entries = self.runtime.block_on(session.read_log(LOG_DIRECTORY))?;
         check_log_entries(data_directory, &entries)?;
+        let log_receipt_time = self.runtime.block_on(session.read_receipt_time(LOG_DIRECTORY))?;
         let mut configuration = self.initial_configuration.clone();
         read_changes(&config.get_changes_file(), &mut configuration)?;
         let market =
@@ -79,7 +80,7 @@ impl Replica<'_> {
             .with_takeover(session.get_start_kind() == StartKind::Takeover)
             .with_directory(directory_sender.clone())
             .with_sessions(source.sessions.clone(), source.front_end_keys.clone())
-            .with_ledger_clock(ledger_clock.clone())
+            .with_front_end_clocks(ledger_clock.clone(), log_receipt_time)
             .with_venue_lists(venue_lists);
         let core = self.runtime.block_on(core.with_archives(session, data_directory))?;
         let core = MarketFollower::new(core, market, SessionMarketStore(session.clone()), own_key, &seed)

@@ -186,13 +186,34 @@ async fn keep_the_date_of_a_control_in_each_of_its_copies() {
 
     let (result, ()) = tokio::join!(client.set_kill_switch(parse_member(CLIENT), false), async {
         gateway
-            .answer_call(|call| *call == Call::GetArrivalTime, Ok(Reply::ArrivalTime { time_us: 7 }))
+            .answer_call(
+                |call| *call == Call::GetArrivalTime,
+                Ok(Reply::ArrivalTime(Arrival { clock_id: 1, time_us: 7 })),
+            )
             .await;
         gateway.answer_call(is_dated, Err(ApiError::new(ErrorCode::Unavailable, "starting"))).await;
         gateway.answer_call(is_dated, Err(refusal.clone())).await;
     });
 
     assert_eq!(result, Err(refusal));
+}
+
+#[tokio::test]
+async fn date_a_control_by_its_age_on_the_clock_of_a_successor() {
+    let (mut gateway, client) = ScriptedGateway::start().await;
+    let create_reading = |clock_id| Ok(Reply::ArrivalTime(Arrival { clock_id, time_us: 1 << 40 }));
+    let has_first_date = |call: &Call| matches!(call, Call::Dated(dated) if dated.arrival.clock_id == 1);
+    let has_second_date = |call: &Call| matches!(call, Call::Dated(dated) if dated.arrival.clock_id == 2 && dated.arrival.time_us <= (1 << 40) - 100_000);
+
+    let (result, ()) = tokio::join!(client.set_kill_switch(parse_member(CLIENT), false), async {
+        gateway.answer_call(|call| *call == Call::GetArrivalTime, create_reading(1)).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        gateway.answer_call(has_first_date, Err(ApiError::new(ErrorCode::Unavailable, "stopping"))).await;
+        gateway.answer_call(has_first_date, create_reading(2)).await;
+        gateway.answer_call(has_second_date, Ok(Reply::Controls(Controls::default()))).await;
+    });
+
+    assert_eq!(result, Ok(Controls::default()));
 }
 
 #[tokio::test]

@@ -351,24 +351,3 @@ fn keep_limits_that_an_empty_disk_took_during_a_halt() {
     assert_eq!(controls.limits, create_limits(10), "the copy has replaced the later limits");
     assert!(!controls.is_kill_switch_on);
 }
-
-/// The kernel merges the end of input into unread bytes, so a front end dates such a request by its connection's close.
-#[test]
-#[should_panic(expected = "an abandoned request has turned the kill switch off")]
-fn keep_a_kill_switch_against_an_earlier_pipelined_request_whose_connection_closes_later() {
-    let mut fixture = Fixture::new_funded(1);
-    let member = parse_member(CLIENT);
-    let call = Call::SetKillSwitch { member: member.clone(), is_on: false };
-    set_kill_switch(&mut fixture, CLIENT, true);
-    fixture.run_for(100);
-    let Ok(Reply::ArrivalTime { time_us: close_us }) = fixture.send_call(CLIENT, Call::GetArrivalTime) else {
-        panic!("GetArrivalTime has failed")
-    };
-
-    let arrival = Arrival { time_us: close_us, is_upper_bound: true };
-    _ = fixture.send_call(CLIENT, Call::Dated(Box::new(DatedCall { arrival, call })));
-
-    let reply = fixture.send_call(CLIENT, Call::GetControls { member });
-    let Ok(Reply::Controls(controls)) = reply else { panic!("unexpected reply {reply:?}") };
-    assert!(controls.is_kill_switch_on, "an abandoned request has turned the kill switch off");
-}

@@ -7,11 +7,11 @@ use crate::fixture::*;
 
 /// Returns the present arrival time, and lets the clock pass it.
 fn read_arrival(fixture: &mut Fixture) -> Arrival {
-    let Ok(Reply::ArrivalTime { time_us }) = fixture.send_call(CLIENT, Call::GetArrivalTime) else {
+    let Ok(Reply::ArrivalTime(arrival)) = fixture.send_call(CLIENT, Call::GetArrivalTime) else {
         panic!("GetArrivalTime has failed")
     };
     fixture.run_for(10);
-    Arrival { time_us, is_upper_bound: false }
+    arrival
 }
 
 fn add_date(arrival: Arrival, call: Call) -> Call {
@@ -47,8 +47,8 @@ fn get_controls(fixture: &mut Fixture) -> Controls {
     }
 }
 
-#[test]
-fn refuse_each_change_of_a_control_that_arrived_before_the_one_in_force() {
+/// Returns pairs of calls that change one control, with the less strict one first.
+fn list_conflicting_calls() -> [(Call, Call); 8] {
     let member = || parse_member(CLIENT);
     let create_venues_call = |venues| Call::SetVenues { member: member(), venues };
     let create_credit = |max_open_value| {
@@ -65,8 +65,7 @@ fn refuse_each_change_of_a_control_that_arrived_before_the_one_in_force() {
         user_id: OWNER_USER_ID.to_owned(),
         change: UserChange::SetScopes(scopes),
     };
-    let mut fixture = Fixture::new_funded(1);
-    for (index, (earlier, later)) in [
+    [
         (create_switch_call(false), create_switch_call(true)),
         (create_limits_call(2), create_limits_call(1)),
         (create_venues_call(Vec::new()), create_venues_call(vec![0])),
@@ -82,9 +81,12 @@ fn refuse_each_change_of_a_control_that_arrived_before_the_one_in_force() {
         (create_hold_call(DEALERS[1], false), create_hold_call(DEALERS[1], true)),
         (create_scopes_call(Scopes::ALL), create_scopes_call(Scope::Admin.into())),
     ]
-    .into_iter()
-    .enumerate()
-    {
+}
+
+#[test]
+fn refuse_each_change_of_a_control_that_arrived_before_the_one_in_force() {
+    let mut fixture = Fixture::new_funded(1);
+    for (index, (earlier, later)) in list_conflicting_calls().into_iter().enumerate() {
         let arrivals = [(); 2].map(|()| read_arrival(&mut fixture));
         let expected = send_dated_call(&mut fixture, arrivals[1], later.clone()).unwrap();
 
@@ -108,16 +110,16 @@ fn apply_the_changes_of_different_entries_in_any_order() {
 }
 
 #[test]
-fn refuse_a_closed_request_unless_it_follows_the_effect_of_the_change_in_force() {
+fn apply_no_change_that_is_dated_on_the_clock_of_another_process() {
     let mut fixture = Fixture::new_funded(1);
-    let arrivals = [(); 2].map(|()| read_arrival(&mut fixture));
-    send_dated_call(&mut fixture, arrivals[0], create_limits_call(1)).unwrap();
+    fixture.send_call(CLIENT, create_switch_call(true)).unwrap();
+    let now = read_arrival(&mut fixture);
 
-    let closed = Arrival { is_upper_bound: true, ..arrivals[1] };
-    assert_eq!(send_dated_call(&mut fixture, closed, create_limits_call(2)), Err(ErrorCode::Conflict));
-    send_dated_call(&mut fixture, arrivals[1], create_limits_call(3)).unwrap();
+    let arrival = Arrival { clock_id: now.clock_id + 1, time_us: u64::MAX };
+    let reply = send_dated_call(&mut fixture, arrival, create_switch_call(false));
 
-    assert_eq!(get_controls(&mut fixture).limits.max_client_unfilled_requests, 3);
+    assert!(matches!(reply, Ok(Reply::ArrivalTime(reading)) if reading.clock_id == now.clock_id));
+    assert!(get_controls(&mut fixture).is_kill_switch_on);
 }
 
 #[test]
@@ -150,7 +152,6 @@ fn keep_a_kill_switch_of_an_earlier_process_against_a_request_from_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier limit is in force")]
 fn keep_a_limit_of_an_earlier_process_against_a_request_from_before_it() {
     let mut fixture = Fixture::new_funded(1);
     fixture.send_call(CLIENT, create_limits_call(1)).unwrap();
@@ -172,7 +173,6 @@ fn keep_a_limit_of_an_earlier_process_against_a_request_from_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier request has turned the switch off")]
 fn keep_a_kill_switch_of_an_earlier_process_on_a_host_whose_clock_is_ahead() {
     let mut fixture = Fixture::new_funded(1);
     fixture.send_call(CLIENT, create_switch_call(true)).unwrap();
@@ -191,12 +191,77 @@ fn keep_a_kill_switch_of_an_earlier_process_on_a_host_whose_clock_is_ahead() {
     assert!(get_controls(&mut fixture).is_kill_switch_on, "the earlier request has turned the switch off");
 }
 
-/// Both were sent on one connection, which was closed before the first took effect.
+fn send_aged_call(fixture: &mut Fixture, age_ms: u64, call: Call) -> Result<Reply, ErrorCode> {
+    let now = read_arrival(fixture);
+    send_dated_call(fixture, Arrival { time_us: now.time_us - age_ms * 1_000, ..now }, call)
+}
+
 #[test]
-#[should_panic(expected = "the earlier limit is in force")]
+fn order_each_change_of_a_control_across_takeovers_whatever_the_host_clock() {
+    let host_clocks: [HostClock; 2] = [|uptime_ms| (1 << 42) + uptime_ms, |uptime_ms| uptime_ms];
+    for (index, (earlier, later)) in list_conflicting_calls().into_iter().enumerate() {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.host_clock.set(|uptime_ms| (1 << 41) + uptime_ms);
+        fixture.take_over(CLIENT);
+        fixture.get_balances(CLIENT);
+        fixture.send_call(CLIENT, later).unwrap();
+        fixture.run_for(10_000);
+        fixture.host_clock.set(host_clocks[index % 2]);
+        fixture.take_over(CLIENT);
+        fixture.run_for(10_000);
+        fixture.take_over(CLIENT);
+        fixture.get_balances(CLIENT);
+
+        assert_eq!(
+            send_aged_call(&mut fixture, 30_000, earlier.clone()),
+            Err(ErrorCode::Conflict),
+            "{index}"
+        );
+        assert_ne!(send_aged_call(&mut fixture, 5_000, earlier), Err(ErrorCode::Conflict), "{index}");
+    }
+}
+
+#[test]
+fn keep_the_time_of_a_change_in_a_checkpoint() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.send_call(CLIENT, create_switch_call(true)).unwrap();
+    fixture.run_for(10_000);
+    // Each logs one change.
+    for _ in 0..25 {
+        for index in 0..1_000 {
+            fixture.start_call(CLIENT, create_cancellation(&create_short_lived_order(&index.to_string())));
+        }
+        fixture.run_for(100);
+    }
+    fixture.run_for(1_000);
+    fixture.take_over(CLIENT);
+
+    assert_eq!(send_aged_call(&mut fixture, 30_000, create_switch_call(false)), Err(ErrorCode::Conflict));
+    send_aged_call(&mut fixture, 5_000, create_switch_call(false)).unwrap();
+}
+
+#[test]
+fn keep_the_controls_of_a_lost_disk_against_a_request_from_before_the_start() {
+    for (earlier, later) in [
+        (create_switch_call(false), create_switch_call(true)),
+        (create_limits_call(2), create_limits_call(1)),
+        (create_hold_call(DEALERS[0], false), create_hold_call(DEALERS[0], true)),
+    ] {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.send_call(CLIENT, later).unwrap();
+        fixture.simulation.wipe_node(get_gateway(CLIENT));
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+
+        assert_eq!(send_aged_call(&mut fixture, 60_000, earlier.clone()), Err(ErrorCode::Conflict));
+        send_aged_call(&mut fixture, 0, earlier).unwrap();
+    }
+}
+
+/// Both were sent in one segment, and the connection was closed before the first took effect.
+#[test]
 fn apply_the_second_of_two_limits_of_a_closed_connection() {
     let mut fixture = Fixture::new_funded(1);
-    let arrival = Arrival { is_upper_bound: true, ..read_arrival(&mut fixture) };
+    let arrival = read_arrival(&mut fixture);
 
     [2, 1]
         .into_iter()
@@ -284,7 +349,6 @@ fn trade_no_repeated_order_that_was_stopped_during_the_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "the stopped order has traded")]
 fn trade_no_waiting_order_that_was_stopped_before_a_second_restart() {
     let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
     set_settlement_nodes_stopped(&mut fixture, true);
@@ -297,8 +361,23 @@ fn trade_no_waiting_order_that_was_stopped_before_a_second_restart() {
 
     fixture.submit_order(&order).unwrap();
 
-    fixture.wait_for_state("A1", OrderStatus::is_final);
-    assert!(fixture.count_trades() == 0, "the stopped order has traded");
+    check_failure(&mut fixture, &order, Failure::Cancelled);
+}
+
+#[test]
+fn trade_no_repeated_order_that_was_stopped_between_its_first_attempt_and_a_takeover() {
+    for (stop_order, failure) in STOPS {
+        let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+        let start_us = read_arrival(&mut fixture).time_us;
+        stop_order(&mut fixture, &order);
+        let age_ms = (read_arrival(&mut fixture).time_us - start_us) / 1_000 + 1_000;
+        fixture.take_over(CLIENT);
+
+        let call = Call::SubmitOrder { member: parse_member(CLIENT), order: order.clone() };
+        send_aged_call(&mut fixture, age_ms, call).unwrap();
+
+        check_failure(&mut fixture, &order, failure);
+    }
 }
 
 #[test]
