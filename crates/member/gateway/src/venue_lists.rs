@@ -34,9 +34,14 @@ const MAX_UNCONFIRMED_CALLS_PER_ACCOUNT: usize = 64;
 pub(crate) struct VenuesFile {
     version: FormatVersion<1>,
     /// At least the Unix time of the change in milliseconds, so that it also exceeds those of a lost history.
-    #[serde(default)]
+    #[serde(default = "get_unstated_revision")]
     revision: u64,
     members: BTreeMap<MemberId, BTreeSet<VenueId>>,
+}
+
+/// A file from before revisions outranks an absent one, whose revision is 0.
+fn get_unstated_revision() -> u64 {
+    1
 }
 
 impl VenuesFile {
@@ -236,5 +241,26 @@ pub(crate) fn finish_saving(
     };
     if let Err(error) = reply {
         context.send_reply(caller, Err(error));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_a_file_without_a_revision_to_a_replica_without_a_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let [upgraded, added] = ["0.json", "1.json"].map(|name| StandbyVenues(directory.path().join(name)));
+        let content = serde_json::json!({"version": 1, "members": {"client-1": [1]}});
+        write_secret_json(&upgraded.0, &content).unwrap();
+
+        upgraded.merge_state(&added.read_state());
+        added.merge_state(&upgraded.read_state());
+
+        for StandbyVenues(path) in [upgraded, added] {
+            let expected = [("client-1".parse().unwrap(), [1].into())].into();
+            assert_eq!(VenuesFile::read(&path).unwrap().members, expected);
+        }
     }
 }
