@@ -63,6 +63,8 @@ pub(crate) enum SyncAction {
     /// The latest response or funding of each of these requests.
     ConfirmQuotes(Vec<QuoteKey>),
     SendCopies(Vec<crate::copies::WriteId>),
+    /// The log has its obligations.
+    SubmitSettlement(Box<Submission>),
 }
 
 pub(crate) enum Completed {

@@ -318,6 +318,7 @@ fn restore_credit_record(context: &mut Context, orders: &mut Orders, record: Cre
             context.copies.credit.restore_progress(version, uncopied_accounts)
         }
         CreditRecord::Reserved(nullifier, dealers) => orders.restore_credit(nullifier, dealers),
+        CreditRecord::Settling(key, obligations) => context.credit.set_settlement(key, obligations),
         CreditRecord::Recovered(is_recovered) => context.credit.is_recovery_logged = is_recovered,
     }
 }

@@ -67,10 +67,13 @@ impl Context {
         self.credit.controls.insert(key, controls);
     }
 
-    /// Returns the records that restore all credit controls.
+    /// Returns the records that restore all credit controls, and the settlements in progress.
     pub fn list_credit_records(&self) -> impl Iterator<Item = CreditRecord> {
         (self.credit.controls.iter().map(|(key, controls)| CreditRecord::ControlsSet(*key, controls.clone())))
             .chain([self.copies.credit.create_record()])
+            .chain(
+                self.credit.settlements.iter().map(|(key, list)| CreditRecord::Settling(*key, list.clone())),
+            )
     }
 
     pub fn report_credit(&mut self, caller: Caller, account: AccountIndex) {

@@ -32,7 +32,7 @@ use crate::{
     accounts::AccountIndex,
     api::CreditControls,
     context::Context,
-    log::{CreditRecord, LogRecord},
+    log::{CreditRecord, LogRecord, SettlementKey},
     netting::MIN_REMAINING_MS,
 };
 
@@ -51,8 +51,8 @@ pub(crate) enum Recovery {
 struct AccountCredit {
     booked: BookedCache,
     reservations: Reservations,
-    /// The sets of the account's settlement in progress.
-    settling_sets: BTreeSet<Nullifier>,
+    /// The account's settlement in progress, and its sets.
+    settlement: Option<(SettlementKey, BTreeSet<Nullifier>)>,
 }
 
 #[derive(Default)]
@@ -62,6 +62,8 @@ pub(crate) struct Credit {
     pub recovery: Recovery,
     /// The latest [`CreditRecord::Recovered`] of the log.
     pub is_recovery_logged: bool,
+    /// The latest [`CreditRecord::Settling`] of each settlement that can still apply, also of an earlier process.
+    pub settlements: BTreeMap<SettlementKey, Vec<(PublicKey, Nullifier)>>,
     /// Every settlement of an earlier process expires by this ledger time.
     earlier_settlement_expiry_ms: Option<u64>,
     accounts: BTreeMap<AccountIndex, AccountCredit>,
@@ -212,6 +214,7 @@ impl Context {
     pub fn review_credit(&mut self, ledger_time_ms: u64) {
         let expiry_ms = self.estimate_ledger_time_ms() + MIN_REMAINING_MS + RESTART_MARGIN_MS;
         self.credit.earlier_settlement_expiry_ms.get_or_insert(expiry_ms);
+        self.expire_settlements(ledger_time_ms);
         self.credit.recovery = match self.credit.recovery {
             Recovery::Unknown if self.credit.controls.is_empty() => Recovery::Complete,
             Recovery::Unknown => Recovery::Waiting(

@@ -366,6 +366,7 @@ impl GatewayCore {
                 SyncAction::ReportProvisionalFailure(nullifier) => orders.report_failure(context, nullifier),
                 SyncAction::ConfirmQuotes(keys) => dealers.confirm_quotes(context, keys),
                 SyncAction::SendCopies(writes) => context.copies.client.release_writes(&writes),
+                SyncAction::SubmitSettlement(submission) => _ = context.submit(&submission),
                 SyncAction::StartPayment(nullifier) => payments.start_operation(context, &nullifier),
                 SyncAction::ConfirmOrder(nullifier) => orders.confirm_order(&nullifier),
                 SyncAction::ConfirmAttempt(id) => orders.confirm_attempt(context, id),

@@ -169,7 +169,12 @@ pub(crate) enum CreditRecord {
     Reserved(Nullifier, Vec<PublicKey>),
     /// Whether the log has every reservation of this and of each earlier process that the ledger can still book.
     Recovered(bool),
+    /// The counterparty and the nullifier of each obligation of a settlement. An empty list means that it has ended.
+    Settling(SettlementKey, Vec<(PublicKey, Nullifier)>),
 }
+
+/// A settlement's account, and the ledger time at which it expires.
+pub(crate) type SettlementKey = (PublicKey, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum EntryKind {

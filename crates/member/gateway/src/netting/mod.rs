@@ -42,7 +42,7 @@ pub(crate) use self::{
 use crate::{
     accounts::{AccountIndex, Holder},
     api::CancellationAction,
-    context::{CallResult, Caller, Completed, Completion, Context},
+    context::{CallResult, Caller, Completed, Completion, Context, SyncAction},
 };
 
 /// An account tenders once in a pass.
@@ -99,7 +99,7 @@ fn create_view(context: &mut Context, account: AccountIndex) -> AccountView<'_> 
 impl AccountNetting {
     fn end_submission(&mut self, context: &mut Context, account: AccountIndex) {
         self.phase = Phase::Idle;
-        context.credit.set_settling_sets(account, &[]);
+        context.end_settlement(account);
         context.accounts.update_allocator(account).release(Holder::Netting);
     }
 
@@ -134,11 +134,11 @@ impl AccountNetting {
         let Some(batch) = batch.narrow(wallet.get_book(), &mut view) else {
             return self.end_submission(context, account);
         };
-        if let Batch::Settle(set_ids) = &batch {
-            context.credit.set_settling_sets(account, set_ids);
-        }
         let (tag, expiry_ms) =
             (Digest(context.rng.random()), context.estimate_ledger_time_ms() + MIN_REMAINING_MS);
+        if let Batch::Settle(set_ids) = &batch {
+            context.start_settlement(account, set_ids, expiry_ms);
+        }
         let draft = NettingDraft { tag, funding, action: batch.create_draft(wallet.get_book()), expiry_ms };
         let (configuration, mut rng) = (context.configuration.clone(), context.fork_rng());
         self.phase = Phase::Proving { tag, expiry_ms };
@@ -249,7 +249,12 @@ impl Netting {
             (&Phase::Proving { tag, expiry_ms }, Ok(submission)) if tag == proved_tag => {
                 let nullifier = submission.body.compute_nullifier(context.configuration.get_network_id());
                 netting.phase = Phase::Submitted { nullifier, expiry_ms };
-                context.submit(&Submission::Netting(submission));
+                let submission = Submission::Netting(submission);
+                if context.is_settling(account) {
+                    context.log.run_after_sync(SyncAction::SubmitSettlement(Box::new(submission)));
+                } else {
+                    context.submit(&submission);
+                }
             }
             (&Phase::Proving { tag, .. }, Err(error)) if tag == proved_tag => {
                 tracing::error!(%error, "a netting submission cannot be proved");

@@ -325,7 +325,6 @@ fn confirm_no_hold_while_a_settlement_of_the_previous_process_can_still_apply() 
 }
 
 #[test]
-#[should_panic(expected = "the successor has confirmed the hold")]
 fn confirm_no_hold_of_a_submitted_settlement_after_a_takeover_in_a_halt() {
     let mut fixture = create_fixture(10);
     let nullifier = delay_settlement(&mut fixture);
@@ -333,7 +332,13 @@ fn confirm_no_hold_of_a_submitted_settlement_after_a_takeover_in_a_halt() {
 
     fixture.take_over(DEALER);
 
-    assert!(hold_obligation(&mut fixture, nullifier).is_err(), "the successor has confirmed the hold");
+    assert_eq!(hold_obligation(&mut fixture, nullifier), Err(ErrorCode::Conflict));
+
+    fixture.committee.set_halted(false);
+    fixture.run_for(15_000);
+    fixture.committee.set_halted(true);
+    fixture.take_over(DEALER);
+    assert_eq!((hold_obligation(&mut fixture, nullifier), fixture.count_sets("set_settled")), (Ok(()), 0));
 }
 
 #[test]
