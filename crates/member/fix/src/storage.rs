@@ -6,6 +6,7 @@
 use anyhow::{Context as _, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{path::Path, sync::Arc};
+use vireo_crypto::Digest;
 use vireo_gateway::{api::OrderMode, front_end::FIX_LOG};
 use vireo_market::MemberId;
 use vireo_protocol::{NetworkId, Nullifier, wire::encode};
@@ -14,7 +15,7 @@ use vireo_runtime::{EntryGeneration, LogCommand, LogEntry, check_entries, check_
 use crate::{
     ACCEPTOR_COMP_ID, Action,
     codec::UtcTimestamp,
-    member::{PendingTrade, Query, QueryId, StoredOrder, StoredOrderV1, TradeCursor},
+    member::{PendingTrade, Query, QueryId, SentQuote, StoredOrder, StoredOrderV1, TradeCursor},
     session::{SentMessage, SequenceNumbers},
 };
 
@@ -51,6 +52,8 @@ pub(crate) enum LogRecord {
     ResetRequired,
     /// The other mode that the message of the open order can have meant. See [`crate::settlement::find_earlier_mode`].
     EarlierMode(Nullifier, OrderMode),
+    /// The dealer's answer to the request with this id. It ends too soon to be renewed.
+    Quote(Digest, Option<SentQuote>),
 }
 
 /// Where a recovered change comes from.

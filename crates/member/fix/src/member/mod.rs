@@ -6,6 +6,7 @@ mod orders;
 mod prices;
 mod queries;
 mod quotes;
+mod sent_quotes;
 mod session_start;
 mod stored_order;
 mod trades;
@@ -14,6 +15,7 @@ mod user;
 use std::{sync::Arc, time::Duration};
 
 pub(crate) use queries::{Query, QueryId};
+pub(crate) use sent_quotes::SentQuote;
 pub(crate) use stored_order::{StoredOrder, StoredOrderV1};
 pub(crate) use trades::{PendingTrade, TradeCursor};
 pub(crate) use user::{LOGON_SCOPE, SessionUser};
@@ -61,6 +63,7 @@ pub(crate) struct MemberRecords {
     orders: Orders,
     trades: Trades,
     queries: Queries,
+    requests: Requests,
 }
 
 impl MemberRecords {
@@ -70,6 +73,7 @@ impl MemberRecords {
             orders: Orders::default(),
             trades: Trades::default(),
             queries: Queries::default(),
+            requests: Requests::default(),
         }
     }
 
@@ -86,6 +90,7 @@ impl MemberRecords {
             LogRecord::Message(sequence, value) => {
                 self.session.restore_report(sequence, Logged { value, generation })
             }
+            LogRecord::Quote(request_id, quote) => self.requests.restored.set_quote(request_id, quote),
             LogRecord::Cursor(cursor) => self.trades.restore_cursor(cursor),
             LogRecord::FirstLogon(time) => self.trades.restore_first_logon(time),
             // The log's writer restores these.
@@ -122,7 +127,7 @@ impl MemberRecords {
 impl Member {
     pub fn new(index: usize, identity: Arc<Identity>, records: Option<MemberRecords>) -> Self {
         identity.set_session_expected(records.is_some());
-        let MemberRecords { mut session, mut orders, trades, mut queries } =
+        let MemberRecords { mut session, mut orders, trades, mut queries, requests } =
             records.unwrap_or_else(|| MemberRecords::new(&identity.member));
         session.finish_restoring();
         queries.finish_restoring();
@@ -136,7 +141,7 @@ impl Member {
             orders,
             trades,
             queries,
-            requests: Requests::default(),
+            requests,
             open_call_count: 0,
             session_guard: None,
             deadline_ms: None,
@@ -162,7 +167,7 @@ impl Member {
         if self.session.get_connection().is_some() {
             self.identity.set_session_expected(false);
             self.trades.record_logon(context, &self.identity.member);
-            self.forward_undelivered_requests(context);
+            self.forward_undelivered_events(context);
         }
     }
 
@@ -249,8 +254,7 @@ impl Member {
             EventKind::Order(status) => self.handle_order_event(context, status.nullifier, status.state),
             EventKind::Request(request) => self.forward_request(context, request),
             EventKind::Quote { request_id, state, cover_prices, .. } => {
-                self.report_cover_prices(context, request_id, &cover_prices);
-                self.report_quote_state(context, request_id, state)
+                self.forward_outcome(context, (request_id, state, cover_prices))
             }
             EventKind::Obligations(update) => self.handle_obligation_event(context, &update),
             EventKind::Payment { .. } => {}

@@ -1,7 +1,7 @@
 //! A dealer's requests for quote, its answers and their outcomes.
 //!
-//! None of this is logged: an auction ends before a session could recover. The dealer's fills come
-//! from the ledger, and name the order that the QuoteRequest named.
+//! Only the quotes are logged, for their outcomes: the core shows an unanswered request again after a restart.
+//! The dealer's fills come from the ledger, and name the order that the QuoteRequest named.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -9,10 +9,10 @@ use vireo_crypto::Digest;
 use vireo_gateway::api::{
     ApiError, Call, CoverPrice, DeclineReason, ErrorCode, QuoteRequest, QuoteState, Reply, RequestedLine,
 };
-use vireo_market::{MAX_PRICE_LIFETIME_MS, Market};
+use vireo_market::{MAX_PRICE_LIFETIME_MS, Market, MemberId};
 use vireo_protocol::Side;
 
-use super::Member;
+use super::{Member, SentQuote, sent_quotes::RestoredQuotes};
 use crate::{
     codec::{Body, FieldError, Message, MessageType, UtcTimestamp, tag},
     context::{Context, Purpose},
@@ -22,11 +22,12 @@ use crate::{
     quote_entry::{NewQuote, decode_quote},
     session::BusinessRejectReason,
     settlement::FUTURE_TYPE,
+    storage::LogRecord,
     terms::TermsError,
 };
 
 /// Past this count the oldest request is forgotten.
-const MAX_OPEN_REQUESTS: usize = 65_536;
+pub(super) const MAX_OPEN_REQUESTS: usize = 65_536;
 /// How long after the quote timeout, and after the longest lifetime of a price, a request is remembered, for its outcome.
 const OUTCOME_TIMEOUT_MS: u64 = 20_000;
 
@@ -52,6 +53,23 @@ struct OpenRequest {
     lifetime_start_ms: u64,
 }
 
+impl OpenRequest {
+    fn get_quote(&self) -> Option<SentQuote> {
+        let QuoteRequest { order_alias, lines, .. } = &self.request;
+        Some(SentQuote { quote_id: self.quote_id.clone()?, order_alias: *order_alias, lines: lines.clone() })
+    }
+
+    fn set_quote_id(&mut self, context: &mut Context, member: &MemberId, quote_id: Option<&str>) {
+        if self.quote_id.as_deref() != quote_id {
+            self.quote_id = quote_id.map(str::to_owned);
+            context.log.append_change(member, LogRecord::Quote(self.request.request_id, self.get_quote()));
+        }
+    }
+}
+
+/// A request's id, the new state of its quote, and that quote's cover prices.
+type Outcome = (Digest, QuoteState, Vec<CoverPrice>);
+
 #[derive(Default)]
 pub(super) struct Requests {
     open: HashMap<Digest, OpenRequest>,
@@ -59,11 +77,22 @@ pub(super) struct Requests {
     arrivals: [VecDeque<(u64, Digest)>; 2],
     /// The requests of the reconnection period that wait for a Logon.
     undelivered: Vec<QuoteRequest>,
+    /// The outcomes that wait likewise.
+    undelivered_outcomes: Vec<Outcome>,
+    pub restored: RestoredQuotes,
+}
+
+impl Requests {
+    fn find_quote(&self, request_id: &Digest) -> Option<SentQuote> {
+        self.open
+            .get(request_id)
+            .map_or_else(|| self.restored.find_quote(request_id).cloned(), OpenRequest::get_quote)
+    }
 }
 
 impl Member {
     pub(super) fn forward_request(&mut self, context: &mut Context, request: QuoteRequest) {
-        let Requests { open, arrivals, undelivered } = &mut self.requests;
+        let Requests { open, arrivals, undelivered, .. } = &mut self.requests;
         let (now_ms, arrivals) =
             (context.time.monotonic_ms, &mut arrivals[usize::from(request.is_price_request)]);
         while let Some(&(end_ms, request_id)) = arrivals.front()
@@ -92,7 +121,19 @@ impl Member {
         }
     }
 
-    pub(super) fn forward_undelivered_requests(&mut self, context: &mut Context) {
+    pub(super) fn forward_outcome(&mut self, context: &mut Context, outcome: Outcome) {
+        if self.session.get_connection().is_none() && context.is_reconnection_period {
+            return self.requests.undelivered_outcomes.push(outcome);
+        }
+        let (request_id, state, cover_prices) = outcome;
+        self.report_cover_prices(context, request_id, &cover_prices);
+        self.report_quote_state(context, request_id, state)
+    }
+
+    pub(super) fn forward_undelivered_events(&mut self, context: &mut Context) {
+        for outcome in std::mem::take(&mut self.requests.undelivered_outcomes) {
+            self.forward_outcome(context, outcome);
+        }
         let requests = std::mem::take(&mut self.requests.undelivered);
         if context.is_reconnection_period {
             requests.into_iter().for_each(|request| self.forward_request(context, request));
@@ -120,7 +161,9 @@ impl Member {
                 }
                 open.unrefused_count += 1;
                 let lifetime_ms = expiry.map(|expiry| expiry.0.saturating_sub(open.lifetime_start_ms));
-                open.quote_id.get_or_insert_with(|| quote_id.to_owned());
+                if open.quote_id.is_none() {
+                    open.set_quote_id(context, &self.identity.member, Some(quote_id));
+                }
                 let (member, request_id) = (self.identity.member.clone(), open.request.request_id);
                 let call = Call::Quote { member, request_id, prices, lifetime_ms };
                 self.start_call(
@@ -167,7 +210,8 @@ impl Member {
             // After a timeout the quote may be live, so it is not reported as refused.
             (_, Err(ApiError { code: ErrorCode::Timeout, .. })) => return,
             (Some(open), Ok(_)) if !open.is_answered => {
-                (open.quote_id, open.is_answered) = (Some(quote_id.to_owned()), true)
+                open.set_quote_id(context, &self.identity.member, Some(quote_id));
+                open.is_answered = true;
             }
             // The core compares no QuoteID, so it takes another quote for a copy of the first.
             (Some(open), Ok(_)) if open.quote_id.as_deref() != Some(quote_id) => {
@@ -175,7 +219,9 @@ impl Member {
             }
             (Some(open), Err(_)) if !open.is_answered => {
                 open.unrefused_count = open.unrefused_count.saturating_sub(1);
-                open.quote_id.take_if(|id| id == quote_id);
+                if open.quote_id.as_deref() == Some(quote_id) {
+                    open.set_quote_id(context, &self.identity.member, None);
+                }
             }
             _ => {}
         }
@@ -193,21 +239,15 @@ impl Member {
         }
     }
 
-    pub(super) fn report_quote_state(
-        &mut self,
-        context: &mut Context,
-        request_id: Digest,
-        state: QuoteState,
-    ) {
-        let Some(OpenRequest { request, quote_id: Some(quote_id), .. }) = self.requests.open.get(&request_id)
-        else {
+    fn report_quote_state(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
+        let Some(SentQuote { quote_id, order_alias, lines }) = self.requests.find_quote(&request_id) else {
             return;
         };
         // The values of QuoteRespType (694) are "done away" and "expired".
         let response_type = match state {
             QuoteState::Waiting | QuoteState::Sent | QuoteState::Matched => return,
             QuoteState::Declined(reason) => {
-                let (quote_id, text) = (quote_id.clone(), describe_decline(reason));
+                let text = describe_decline(reason);
                 return self.refuse_quote(
                     context,
                     &request_id.to_string(),
@@ -223,28 +263,24 @@ impl Member {
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
             .add_field(tag::QUOTE_ID, quote_id)
             .add_field(tag::QUOTE_RESP_TYPE, response_type)
-            .add_field(tag::CL_ORD_ID, request.order_alias)
+            .add_field(tag::CL_ORD_ID, order_alias)
             .add_optional_field(tag::TEXT, (state == QuoteState::Late).then_some("late"));
-        self.session.send_transient(context, &add_subject(body, &context.market, &request.lines));
+        self.session.send_transient(context, &add_subject(body, &context.market, &lines));
         if matches!(state, QuoteState::Expired | QuoteState::Late) {
             self.requests.open.remove(&request_id);
+            self.requests.restored.remove_quote(&request_id);
         }
     }
 
-    pub(super) fn report_cover_prices(
-        &mut self,
-        context: &mut Context,
-        request_id: Digest,
-        covers: &[CoverPrice],
-    ) {
-        let open = self.requests.open.get(&request_id).filter(|_| !covers.is_empty());
-        let Some(OpenRequest { request, quote_id: Some(quote_id), .. }) = open else { return };
+    fn report_cover_prices(&mut self, context: &mut Context, request_id: Digest, covers: &[CoverPrice]) {
+        let quote = covers.first().and_then(|_| self.requests.find_quote(&request_id));
+        let Some(SentQuote { quote_id, order_alias, lines }) = quote else { return };
         let body = Body::new(MessageType::QuoteResponse)
             .add_field(tag::QUOTE_RESP_ID, self.session.create_unique_id(context))
             .add_field(tag::QUOTE_ID, quote_id)
             .add_field(tag::QUOTE_RESP_TYPE, COVER_RESPONSE_TYPE)
-            .add_field(tag::CL_ORD_ID, request.order_alias);
-        let body = add_cover_prices(body, &context.market, &request.lines, covers);
+            .add_field(tag::CL_ORD_ID, order_alias);
+        let body = add_cover_prices(body, &context.market, &lines, covers);
         self.session.send_transient(context, &body);
     }
 

@@ -101,9 +101,7 @@ fn repeat_no_report_after_a_takeover_if_the_first_logon_of_the_session_was_lost(
     fixture.expect_messages(&client, &["35=A|34=4", "150=F|34=5|97="]);
 }
 
-/// The core restores the quote, but the acceptor logs neither its request nor its QuoteID.
 #[test]
-#[should_panic(expected = "the quote has no QuoteResponse")]
 fn report_the_outcome_of_a_quote_from_before_a_takeover() {
     let mut fixture = Fixture::new();
     let mut dealer = fixture.start_session(DEALER);
@@ -118,5 +116,24 @@ fn report_the_outcome_of_a_quote_from_before_a_takeover() {
 
     emit_state(&mut fixture, QuoteState::Expired);
 
-    assert_eq!(fixture.take_messages(&dealer).len(), 1, "the quote has no QuoteResponse");
+    fixture.expect_messages(&dealer, &["35=AJ|117=Q1|694=3|55=EUR/USD"]);
+}
+
+#[test]
+fn report_an_outcome_that_precedes_the_logon_after_a_restart() {
+    let mut fixture = Fixture::new();
+    let (mut client, mut dealer) = (fixture.start_session(CLIENT), fixture.start_session(DEALER));
+    emit_request(&mut fixture, &[(FX_ID, Side::Sell)], "");
+    fixture.expect_messages(&dealer, &["35=R"]);
+    fixture.send_message(&mut dealer, &format!("35=S|131={REQUEST_ID}|117=Q1|55=EUR/USD|132=1.25"));
+    fixture.expect_messages(&dealer, &[]);
+    fixture.restart_process();
+    fixture.log_on(&mut client, "");
+    fixture.expect_messages(&client, &["35=A"]);
+    emit_state(&mut fixture, QuoteState::Lost);
+    fixture.run_until_idle();
+
+    fixture.log_on(&mut dealer, "");
+
+    fixture.expect_messages(&dealer, &["35=A", "35=AJ|117=Q1|694=5"]);
 }
