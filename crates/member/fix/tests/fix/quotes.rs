@@ -235,6 +235,21 @@ fn expect_a_stored_session_from_a_restart_until_its_logon() {
 }
 
 #[test]
+#[should_panic(expected = "the quote timeout does not wait for the session")]
+fn expect_a_session_after_the_loss_of_its_disk() {
+    let mut fixture = Fixture::new();
+    fixture.start_session(DEALER);
+    fixture.run_until_idle();
+
+    fixture.log.clear();
+    fixture.restart_process();
+
+    let identities = fixture.config.credentials.list_identities();
+    let is_expected = identities.iter().any(|identity| identity.is_session_expected());
+    assert!(is_expected, "the quote timeout does not wait for the session");
+}
+
+#[test]
 fn forward_no_old_request_to_a_dealer_that_left_in_the_reconnection_period() {
     let mut fixture = Fixture::new();
     fixture.acceptor.set_reconnection_period(true);
