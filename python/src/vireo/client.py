@@ -539,7 +539,7 @@ class Client:
     def _send_request(
         self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
     ) -> Any:
-        # A repeat must not overwrite a later change of a control, or pass a later cancellation or kill switch.
+        # A repeat must not undo a later control, kill switch or cancellation.
         start_time = None if method == "GET" else time.monotonic()
         return retry_operation(
             lambda: self._send_once(method, path, body, parameters, start_time), self._retry_timeout_s
