@@ -23,7 +23,8 @@ const SUBMITTER_COUNT: usize = 3;
 /// Returns the state and the process id in each row of `network status`.
 fn parse_rows(status: &str) -> BTreeMap<&str, [&str; 2]> {
     let rows = status.lines().skip(1).map(|row| row.split_whitespace().collect::<Vec<_>>());
-    rows.filter(|cells| cells.len() == 8 && cells[3].contains(':'))
+    (rows.take(status.lines().count() - 2))
+        .inspect(|cells| assert!(cells.len() == 8 && cells[3].contains(':'), "{status}"))
         .map(|cells| (cells[0], [cells[1], cells[2]]))
         .collect()
 }
@@ -33,9 +34,13 @@ fn report_the_sites_and_restart_every_process_without_failing_an_order() {
     let directory = TestDirectory::for_member("client-1");
     let _guard = StopOnDrop(&directory);
     directory.run_vireo(&format!("{UP} --sandbox --profile 1x1x1 --site-count 4"));
-    let old_status = directory.run_vireo(STATUS);
-    assert!(old_status.contains("The loss of any one of 4 sites is survived\n"), "{old_status}");
-    assert!(old_status.ends_with("6 of 6 replicas are current\n35 of 35 nodes are ready\n"), "{old_status}");
+    let output = directory.run_with_status(STATUS, 0);
+    let [old_status, remarks] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(
+        remarks.ends_with("The loss of any one of 4 sites is survived\n6 of 6 replicas are current\n"),
+        "{remarks}"
+    );
+    assert!(old_status.ends_with("\n35 of 35 nodes are ready\n"), "{old_status}");
 
     let is_restarting = AtomicBool::new(true);
     let submit_orders = |submitter: usize| {
@@ -64,7 +69,7 @@ fn report_the_sites_and_restart_every_process_without_failing_an_order() {
     let (standby, _) =
         new_rows.iter().find(|(name, [state, _])| name.starts_with(GATEWAY) && *state == "standby").unwrap();
     Network::attach(&directory.get_path("net")).unwrap().kill_node(standby).unwrap();
-    let status = String::from_utf8(directory.run_with_status(STATUS, 1).stdout).unwrap();
+    let status = String::from_utf8(directory.run_with_status(STATUS, 1).stderr).unwrap();
     assert_eq!(
         status.matches(&format!("is not survived: {GATEWAY} keeps 1 of 3 and needs 2\n")).count(),
         2,

@@ -157,7 +157,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
 
 fn main() -> ExitCode {
     vireo_commands::run_with_backend(|| {
-        run_command(Command::parse()).unwrap_or_else(|error| {
+        let result = run_command(Command::parse());
+        vireo_runtime::close_log();
+        result.unwrap_or_else(|error| {
             vireo_commands::print_diagnostic!("error: {error:#}");
             if error.is::<InvalidArgument>() { INVALID_INPUT_STATUS.into() } else { ExitCode::FAILURE }
         })

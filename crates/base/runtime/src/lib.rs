@@ -47,7 +47,7 @@ pub use log::{
     is_segment_path, measure_segment,
 };
 pub use log_thread::{CommandSender, ExitReceiver, start_log_thread};
-pub use logging::{LogFormat, MAX_LOG_FILE_BYTES};
+pub use logging::{LogFormat, MAX_LOG_FILE_BYTES, close_log};
 pub use machine::*;
 pub use monitor::{DiskHealth, MetricsSource, Monitor, Probe, ReplicaState, ReplicaStatus};
 pub use node::{NodeContext, NodeProcess, run_node, run_node_with_services};

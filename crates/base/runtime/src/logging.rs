@@ -5,18 +5,22 @@ use std::{
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::Mutex,
 };
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tracing_subscriber::{EnvFilter, fmt::writer::BoxMakeWriter};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
 
 use crate::NodeConfig;
 
 const DEFAULT_LOG_FILTER: &str = "info,commonware_consensus=error,lsm_tree=error,openraft=error";
 /// A `log_file` of this size replaces the file with the suffix `.1`, so the two hold about twice as much.
 pub const MAX_LOG_FILE_BYTES: u64 = 8 << 20;
+const MAX_QUEUED_EVENTS: usize = 16_384;
+
+static WRITER_THREAD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -27,29 +31,35 @@ pub enum LogFormat {
     Json,
 }
 
-/// Logs under the filter in `VIREO_LOG`, in the format and to the file of `config`. An event that cannot be
-/// written is dropped.
+/// Logs under the filter in `VIREO_LOG`, in the format and to the file of `config`. A separate thread writes, so
+/// a stalled disk or pipe blocks no caller. An event that cannot be queued or written is dropped.
 pub(crate) fn initialize_logging(config: &NodeConfig) -> anyhow::Result<()> {
-    let writer = match &config.log_file {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_EVENTS).thread_name("logging");
+    let (writer, guard) = match &config.log_file {
         Some(path) => {
             let file = RotatingFile::open(path);
-            let file = file.with_context(|| format!("cannot open log_file {}", path.display()))?;
-            BoxMakeWriter::new(Mutex::new(file))
+            queue.finish(file.with_context(|| format!("cannot open log_file {}", path.display()))?)
         }
-        None => BoxMakeWriter::new(io::stderr),
+        None => queue.finish(io::stderr()),
     };
+    *WRITER_THREAD.lock() = Some(guard);
     let filter = std::env::var("VIREO_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     let builder = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter))
         .with_writer(writer)
-        // The library would report a failed write with `eprintln!`, which panics if that fails too.
-        .log_internal_errors(false)
         .with_ansi(false);
     match config.log_format.unwrap_or_default() {
         LogFormat::Text => builder.init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
     Ok(())
+}
+
+/// Waits up to about 1 s until the queued events are written, and drops all later ones. Call it before the process ends.
+pub fn close_log() {
+    // The lock is released before the wait, in case that panics.
+    let guard = WRITER_THREAD.lock().take();
+    drop(guard);
 }
 
 /// Standard error follows the current file, so that a panic or a fatal error ends up after the last event.

@@ -5,7 +5,7 @@ use std::io;
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{NodeConfig, logging::initialize_logging};
+use crate::{NodeConfig, close_log, logging::initialize_logging};
 
 /// The allocator never returns freed memory. Otherwise each batch takes page faults for the same memory again.
 const DISABLED_PURGE_DELAY: std::ffi::c_long = -1;
@@ -29,6 +29,7 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
         .build_global()?;
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        close_log();
         print_panic(panic);
         std::process::abort();
     }));

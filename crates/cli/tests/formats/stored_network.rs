@@ -383,6 +383,12 @@ pub fn unpack_fixture(fixture_file: &str) -> TestDirectory {
     let directory = TestDirectory::for_member(CLIENT);
     let decoder = zstd::Decoder::new(File::open(fixture_file).unwrap()).unwrap();
     tar::Archive::new(decoder).unpack(directory.get_root()).unwrap();
+    // The stored ports straddle two of the blocks that concurrent tests reserve. A network moves to a free block
+    // at its start if its first node's port leaves no room for the others.
+    let endpoints_file = directory.get_path("net/endpoints.json");
+    let mut endpoints: Value = serde_json::from_slice(&fs::read(&endpoints_file).unwrap()).unwrap();
+    endpoints["nodes"][0]["address"] = format!("127.0.0.1:{}", u16::MAX).into();
+    fs::write(endpoints_file, endpoints.to_string()).unwrap();
     directory
 }
 

@@ -9,7 +9,7 @@ use vireo_deployment::{
 use vireo_protocol::limits::SETTLEMENT_FAULT_BOUND;
 use vireo_runtime::{Abstention, Status};
 
-use crate::output::print_text;
+use crate::{output::print_text, print_diagnostic};
 
 struct Row<'a> {
     process: ProcessEndpoint<'a>,
@@ -73,6 +73,7 @@ fn print_cells([name, state, process_id, address, height, cpu, memory, site]: [&
     ))
 }
 
+/// Standard output has the table and one last line of summary. Explanations go to standard error.
 pub(crate) async fn print_status(directory: &Path) -> Result<ExitCode> {
     let network = Network::attach(directory)?;
     let nodes = &network.get_endpoints().nodes;
@@ -96,23 +97,16 @@ pub(crate) async fn print_status(directory: &Path) -> Result<ExitCode> {
     print_cells(["NODE", "STATE", "PID", "ADDRESS", "HEIGHT", "CPU_S", "PEAK_MIB", "SITE"])?;
     rows.iter().try_for_each(Row::print)?;
     for Row { process, .. } in &rows {
-        replicas
-            .get_obstacle(process)
-            .iter()
-            .try_for_each(|text| print_text(&format!("{}: {text}", process.name)))?;
-    }
-    let abstention_count =
-        rows.iter().filter(|row| ["lost-votes", "sealed"].contains(&row.get_state())).count();
-    if abstention_count > SETTLEMENT_FAULT_BOUND {
-        print_text(&format!(
-            "The ledger is halted and needs a recovery: {abstention_count} settlement nodes have lost their votes or are sealed. See docs/operating/recovery.md"
-        ))?;
+        if let Some(obstacle) = replicas.get_obstacle(process) {
+            print_diagnostic!("{}: {obstacle}", process.name);
+        }
     }
     let is_working = |process: &ProcessEndpoint| {
         replicas.is_working(process, &ready_keys)
             && !rows.iter().any(|row| row.is_stopped && row.process.name == process.name)
     };
-    print_text(&SiteReport::new(&*network.load_latest_configuration()?, nodes, is_working).lines.join("\n"))?;
+    let site_report = SiteReport::new(&*network.load_latest_configuration()?, nodes, is_working);
+    print_diagnostic!("{}", site_report.lines.join("\n"));
     let observed_rows: Vec<_> = (rows.iter())
         .filter(|row| {
             row.replica_health.is_some_and(|health| health != ReplicaHealth::Unknown || row.is_stopped)
@@ -120,9 +114,17 @@ pub(crate) async fn print_status(directory: &Path) -> Result<ExitCode> {
         .collect();
     let current_count = observed_rows.iter().filter(|row| is_working(&row.process)).count();
     if !observed_rows.is_empty() {
-        print_text(&format!("{current_count} of {} replicas are current", observed_rows.len()))?;
+        print_diagnostic!("{current_count} of {} replicas are current", observed_rows.len());
     }
-    print_text(&format!("{} of {node_count} nodes are ready", ready_keys.len()))?;
+    let mut summary = format!("{} of {node_count} nodes are ready", ready_keys.len());
+    let abstention_count =
+        rows.iter().filter(|row| ["lost-votes", "sealed"].contains(&row.get_state())).count();
+    if abstention_count > SETTLEMENT_FAULT_BOUND {
+        summary += &format!(
+            ". The ledger is halted and needs a recovery: {abstention_count} settlement nodes have lost their votes or are sealed. See docs/operating/recovery.md"
+        );
+    }
+    print_text(&summary)?;
     let is_healthy = ready_keys.len() == node_count && current_count == observed_rows.len();
     Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

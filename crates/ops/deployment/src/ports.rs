@@ -154,9 +154,11 @@ impl PortBlock {
     }
 
     fn reserve(first_port: u16, block_count: usize) -> io::Result<Self> {
-        let bind_port = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, first_port.saturating_add(offset)));
-        let reservation = bind_port(0)?;
-        (1..BLOCK_PORT_COUNT * block_count as u16).try_for_each(|offset| bind_port(offset).map(drop))?;
+        let end_port = first_port.checked_add(BLOCK_PORT_COUNT * block_count as u16);
+        let end_port = end_port.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        let reservation = bind_port(first_port)?;
+        (first_port + 1..end_port).try_for_each(|port| bind_port(port).map(drop))?;
         Ok(Self { range: PortRange::for_blocks(first_port, block_count), reservation })
     }
 
@@ -305,7 +307,7 @@ impl PortRange {
     }
 
     fn get_address(&self, offset: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first_port.saturating_add(offset as u16)).into()
+        (Ipv4Addr::LOCALHOST, self.first_port + offset as u16).into()
     }
 
     pub(crate) fn create_addresses(&self, nodes: &[NodeEndpoint]) -> Addresses {
@@ -351,6 +353,12 @@ mod tests {
         assert!(PortBlock::reserve(first_port, 1).is_err());
         assert_ne!(PortBlock::reserve_any().unwrap().first_port, first_port);
         drop(shared_reservation);
+    }
+
+    #[test]
+    fn reserve_no_block_that_ends_beyond_the_last_port() {
+        let error = PortBlock::reserve(u16::MAX - BLOCK_PORT_COUNT / 2, 1).err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::AddrNotAvailable);
     }
 
     #[test]
