@@ -32,6 +32,9 @@ pub struct ArchiveArguments {
     /// The archive to create or continue. It shows no amount, price, asset or name
     #[arg(long, value_name = "DIR")]
     output: PathBuf,
+    /// Take the ledger's blocks from this other archive as far as it holds them, as after a recovery that discarded its end
+    #[arg(long, value_name = "DIR")]
+    archive: Option<PathBuf>,
     /// Read and acknowledge with this key, so that nodes that list it in archiver_keys delete their proofs. It is created
     /// if absent [default: only read, as a settlement node whose files are in the network's directory]
     #[arg(long, value_name = "FILE")]
@@ -79,7 +82,7 @@ impl Archiver {
             }
             ensure!(
                 self.allows_gaps,
-                "no node holds the proofs of height {height} any more. Continue a copy of an archive that has them, \
+                "no node holds the proofs of height {height} any more. Name an archive that has them with --archive, \
                  or pass --allow-gaps"
             );
             self.gaps.add_height(height);
@@ -143,7 +146,8 @@ impl Archiver {
 }
 
 pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
-    let ArchiveArguments { output, key_file, follow, allow_gaps, network, format } = arguments;
+    let ArchiveArguments { output, archive: other_directory, key_file, follow, allow_gaps, network, format } =
+        arguments;
     let mut network = network.load_network()?;
     let signing_key = key_file
         .as_deref()
@@ -163,6 +167,16 @@ pub fn run_archiver(arguments: ArchiveArguments) -> Result<()> {
     };
     if let Some(header) = archiver.archive.get_last_header() {
         archiver.source.require_header(header);
+    }
+    if let Some(directory) = other_directory {
+        let other = archiver.source.open_archive(&directory)?;
+        other.visit_blocks(first_height..=other.get_height(), |block| {
+            if !block.has_all_proofs() {
+                archiver.gaps.add_height(block.certified.certificate.header.height);
+            }
+            anyhow::Ok(archiver.archive.append_block(&block)?)
+        })?;
+        archiver.commit_blocks()?;
     }
     if follow {
         archiver.warn_of_unknown_key()?;

@@ -53,7 +53,7 @@ pub struct ExportArguments {
     /// End at this ledger height [default: the latest]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     height: Option<u64>,
-    /// Take the heights that this archive holds from it, and only the later ones from the nodes
+    /// Take the ledger's blocks from this archive as far as it holds them, and only the later ones from the nodes
     #[arg(long, value_name = "DIR")]
     archive: Option<PathBuf>,
     /// Read with this key, which the nodes must list in auditor_keys. It is created if absent [default: read as a
@@ -102,11 +102,11 @@ fn export_history(
         key_file.as_deref().map(read_or_create_key).transpose()?.as_ref().map(SigningKey::from_secret);
     let (network_id, mut source) =
         (*network.configuration.get_network_id(), HistorySource::connect(&mut network, signing_key)?);
-    let open_archive = |directory: Option<&Path>| {
-        directory.map(|directory| ArchiveReader::open(directory, network_id)).transpose()
-    };
-    let mut archive = open_archive(archive_directory.as_deref())?;
     let latest_height = source.read_latest_height()?;
+    let open_archive = |source: &mut HistorySource, directory: Option<&Path>| {
+        directory.map(|directory| source.open_archive(directory)).transpose()
+    };
+    let mut archive = open_archive(&mut source, archive_directory.as_deref())?;
     let last_height = height.unwrap_or(latest_height);
     if last_height > latest_height {
         let reason = format!("{last_height} is above the ledger's height, {latest_height}");
@@ -139,8 +139,8 @@ fn export_history(
         let (block, node_count) = (source.read_block(height)?, source.client.count_responsive_nodes());
         if !block.has_all_proofs() {
             // The nodes prune what a running archiver has added since the archive was opened.
-            archive =
-                open_archive(archive_directory.as_deref())?.filter(|archive| archive.get_height() >= height);
+            archive = open_archive(&mut source, archive_directory.as_deref())?
+                .filter(|archive| archive.get_height() >= height);
             if archive.is_some() {
                 continue;
             }

@@ -1,10 +1,10 @@
 //! Fetches certified blocks from the settlement nodes, each with the proofs that its header commits to.
 
-use std::{collections::VecDeque, sync::mpsc::sync_channel, thread, time::Duration};
+use std::{collections::VecDeque, path::Path, sync::mpsc::sync_channel, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use vireo_audit::HistoryBlock;
+use vireo_audit::{ArchiveReader, HistoryBlock};
 use vireo_crypto::SigningKey;
 use vireo_protocol::{
     CertifiedBlock, Header,
@@ -73,6 +73,24 @@ impl HistorySource {
     pub fn read_latest_height(&mut self) -> Result<u64> {
         self.latest_height = self.runtime.block_on(self.ledger.read_latest_header())?.height;
         Ok(self.latest_height)
+    }
+
+    /// Opens the part of the archive in `directory` that is in the ledger's history, and so none that a recovery has discarded.
+    pub fn open_archive(&mut self, directory: &Path) -> Result<ArchiveReader> {
+        let mut archive = ArchiveReader::open(directory, *self.ledger.get_configuration().get_network_id())?;
+        let (mut common_height, mut max_height) = (0, archive.get_height().min(self.read_latest_height()?));
+        // A binary search, which starts at the end since the last header usually matches.
+        let mut height = max_height;
+        while common_height < max_height {
+            if archive.read_header(height)? == self.runtime.block_on(self.ledger.read_header(height))? {
+                common_height = height;
+            } else {
+                max_height = height - 1;
+            }
+            height = (common_height + max_height).div_ceil(2);
+        }
+        archive.limit_height(common_height);
+        Ok(archive)
     }
 
     /// Returns the verified block at `height`. It lacks its proofs if no responsive node has them.

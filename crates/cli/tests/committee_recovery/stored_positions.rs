@@ -168,4 +168,10 @@ fn refuse_exactly_the_positions_that_a_recovery_has_discarded() {
         test.check_error(&format!("history archive --output lost.archive{options}"), 1, "ledger_fork");
     }
     test.run_vireo("history archive --output kept.archive");
+    test.run_vireo("history archive --output new.archive --archive lost.archive");
+    test.run_vireo("history export --output history.bin --archive lost.archive");
+    for history in ["new.archive", "history.bin"] {
+        let report = test.read_json(&format!("audit {history} --genesis net/genesis.json"), 0);
+        assert_eq!((&report["verdict"], &report["trade_count"]), (&json!("verified"), &json!(1)));
+    }
 }

@@ -193,6 +193,20 @@ impl ArchiveReader {
         self.height
     }
 
+    /// Leaves out the blocks above `height`.
+    pub fn limit_height(&mut self, height: u64) {
+        self.height = self.height.min(height);
+    }
+
+    pub fn read_header(&self, height: u64) -> Result<Header, ArchiveError> {
+        let mut header = None;
+        self.visit_blocks(height..=height, |block| {
+            header = Some(block.certified.certificate.header);
+            Ok::<_, ArchiveError>(())
+        })?;
+        header.ok_or(ArchiveError::Malformed { height })
+    }
+
     /// Passes each block of `heights`, which end at [`Self::get_height`] or below, to `visit_block`.
     pub fn visit_blocks<E: From<ArchiveError> + From<LogError>>(
         &self,
@@ -200,13 +214,27 @@ impl ArchiveReader {
         mut visit_block: impl FnMut(HistoryBlock) -> Result<(), E>,
     ) -> Result<(), E> {
         let (mut height, last_height) = heights.into_inner();
-        LogReader::default().scan_from_key(&self.blocks_directory, None, height, |entry| {
-            if height <= last_height && entry.retention_key == height {
-                visit_block(decode_entry(&entry)?)?;
+        let result = LogReader::default().scan_from_key(&self.blocks_directory, None, height, |entry| {
+            if height > last_height {
+                return Err(ScanEnd(Ok(())));
+            }
+            if entry.retention_key == height {
+                (decode_entry(&entry).map_err(E::from).and_then(&mut visit_block))
+                    .map_err(|error| ScanEnd(Err(error)))?;
                 height += 1;
             }
-            Ok::<_, E>(())
-        })?;
+            Ok(())
+        });
+        result.or_else(|ScanEnd(result)| result)?;
         if height <= last_height { Err(ArchiveError::Malformed { height }.into()) } else { Ok(()) }
+    }
+}
+
+/// The result of a scan that stops before the log's end.
+struct ScanEnd<E>(Result<(), E>);
+
+impl<E: From<LogError>> From<LogError> for ScanEnd<E> {
+    fn from(error: LogError) -> Self {
+        Self(Err(error.into()))
     }
 }
