@@ -55,7 +55,7 @@ impl NetworkDirectory {
     fn run_unsuccessfully(&self, subcommand: &str, options: &[&str], expected_code: i32) -> String {
         let Output { status, stdout, stderr } =
             self.create_command(subcommand).args(options).output().unwrap();
-        let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+        let text = String::from_utf8([stderr, stdout].concat()).unwrap();
         assert_eq!(status.code(), Some(expected_code), "{text}");
         text
     }

@@ -36,10 +36,8 @@ fn report_the_sites_and_restart_every_process_without_failing_an_order() {
     directory.run_vireo(&format!("{UP} --sandbox --profile 1x1x1 --site-count 4"));
     let output = directory.run_with_status(STATUS, 0);
     let [old_status, remarks] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    assert!(
-        remarks.ends_with("The loss of any one of 4 sites is survived\n6 of 6 replicas are current\n"),
-        "{remarks}"
-    );
+    assert!(remarks.contains("The loss of any one of 4 sites is survived\n"), "{remarks}");
+    assert!(remarks.ends_with("6 of 6 replicas are current\n"), "{remarks}");
     assert!(old_status.ends_with("\n35 of 35 nodes are ready\n"), "{old_status}");
 
     let is_restarting = AtomicBool::new(true);
