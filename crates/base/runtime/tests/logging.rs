@@ -13,13 +13,14 @@ use vireo_runtime::{NodeConfig, close_log, initialize_node_process};
 
 const CONFIG: &str = r#"
 name = "node"
-role = "gateway"
+role = "decision"
 key_file = "key"
 data_directory = "data"
 genesis_file = "genesis.json"
 addresses_file = "addresses.json"
 listen_address = "127.0.0.1:1"
 worker_thread_count = 1
+market_file = "market.json"
 log_file = "node.log"
 "#;
 /// Their text exceeds a pipe's buffer.
