@@ -142,11 +142,6 @@ impl Context {
         self.ledger.estimate_ledger_time_ms(self.now_ms)
     }
 
-    /// Returns how far the latest header's ledger time trails its wall time. Only a halt or a slow block raises it.
-    pub fn get_ledger_lag_ms(&self) -> u64 {
-        self.ledger.get_header().map_or(0, |header| header.wall_time_ms.saturating_sub(header.ledger_time_ms))
-    }
-
     pub fn get_attempt_lifetime_ms(&self) -> u64 {
         self.market.quote_timeout_ms + ATTEMPT_MARGIN_MS
     }

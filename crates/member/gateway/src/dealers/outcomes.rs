@@ -125,7 +125,7 @@ impl Dealers {
         let (key, trade_digest) = ((notice.order_digest, dealer), notice.decision.decision.trade_digest);
         let Some(open) = self.find_funded_quote(sender, &key) else { return };
         let reports = open.reports.get_or_insert_default();
-        reports.first_notice.get_or_insert((context.now_ms, context.get_ledger_lag_ms()));
+        reports.first_notice_ms.get_or_insert(context.now_ms);
         if reports.trade_digests.iter().all(|(other, _)| *other != sender) {
             reports.trade_digests.push((sender, trade_digest));
             self.matched_digests.insert(trade_digest, key.0);
@@ -218,16 +218,12 @@ impl Dealers {
             if open.apply_event(QuoteEvent::Refusal) != QuoteAction::ReleaseNotes {
                 continue;
             }
-            // A correct client's cancellation revokes a match that is off the ledger for this long. That is excused only in
-            // a halt, since each slow match would otherwise be a free option.
-            let is_halted = (open.reports.as_ref().and_then(|reports| reports.first_notice)).is_some_and(
-                |(matched_ms, lag_ms)| {
-                    context.now_ms >= matched_ms + MATCH_GRACE_MS && context.get_ledger_lag_ms() > lag_ms
-                },
-            );
+            // A correct client's cancellation revokes a match that a venue or a halt keeps off the ledger for this long.
+            let is_late = (open.reports.as_ref().and_then(|reports| reports.first_notice_ms))
+                .is_some_and(|matched_ms| context.now_ms >= matched_ms + MATCH_GRACE_MS);
             let pair = open.get_pair(dealer);
             match refusal {
-                Refusal::InputSpent if !is_halted => self.client_limits.record_refusal(context.now_ms, pair),
+                Refusal::InputSpent if !is_late => self.client_limits.record_refusal(context.now_ms, pair),
                 Refusal::DuplicateNullifier => self.client_limits.record_duplicate(
                     context,
                     pair,

@@ -15,8 +15,7 @@ pub(super) struct WinReports {
     signers: SmallVec<[DecisionNode; 5]>,
     /// The trade that each member has named in a notice.
     pub trade_digests: SmallVec<[(DecisionNode, Digest); 1]>,
-    /// When the first notice arrived, and how far ledger time then trailed wall time.
-    pub first_notice: Option<(u64, u64)>,
+    pub first_notice_ms: Option<u64>,
     /// By decision node, as (venue, index).
     pub sealed_covers: BTreeMap<(VenueId, usize), Memo>,
 }

@@ -353,24 +353,11 @@ fn cancel_slow_match(fixture: &mut Fixture, index: u32) {
 }
 
 #[test]
-fn keep_quoting_to_a_trading_client_that_cancels_five_slow_matches() {
-    let mut fixture = Fixture::new_funded(4);
-    fixture.submit_order(&create_order("first", MILLION, Mode::Proven)).unwrap();
-    fixture.wait_for_settlement("first", DEALERS[1]);
-    fixture.run_for(2_000);
-
-    (0..5).for_each(|index| cancel_slow_match(&mut fixture, index));
-
-    assert_eq!(fixture.count_refusals(), 5);
-    check_best_quote_wins(&mut fixture);
-}
-
-#[test]
-fn exclude_a_client_that_revokes_every_slow_match() {
+fn keep_quoting_to_a_client_that_cancels_every_slow_match() {
     let mut fixture = Fixture::new_funded(4);
 
     (0..8).for_each(|index| cancel_slow_match(&mut fixture, index));
 
-    assert!(fixture.count_refusals() >= 3);
-    assert!(fixture.count_refusals() < 8, "the dealer still quotes to the client");
+    assert_eq!(fixture.count_refusals(), 8);
+    check_best_quote_wins(&mut fixture);
 }
