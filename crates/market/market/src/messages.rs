@@ -173,6 +173,8 @@ pub struct SilentDealer {
     pub dealer: PublicKey,
     /// The time since the last such heartbeat, or since the sender's start.
     pub duration_ms: u64,
+    /// Whether its gateway sends heartbeats, so that only its program is missing.
+    pub is_gateway_running: bool,
 }
 
 /// The fewest venues over which gateways spread the clients that have no venue list.

@@ -75,6 +75,8 @@ pub const PROBE_INTERVAL_MS: u64 = 1_000;
 pub const REPORT_LIFETIME_MS: u64 = 30_000;
 /// How long a member's list of silent dealers counts.
 pub const SILENCE_LIFETIME_MS: u64 = 2_000;
+/// How long beyond T a dealer's gateway may be down before an order with the time for a repeat goes on without it.
+pub const MAX_OUTAGE_MS: u64 = 6_000;
 /// An auction without a trade is repeated if it has waived a dealer that has been silent for less than this.
 pub const RESTART_WAIT_MS: u64 = 10_000;
 /// How long a cancelled attempt has for its no-trade result, and a match for reaching the ledger, before a revocation.

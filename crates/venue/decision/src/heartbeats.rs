@@ -54,8 +54,13 @@ impl Heartbeats {
     }
 
     pub fn list_silent_dealers(&self, context: &Context) -> Vec<SilentDealer> {
-        let find_silent_dealer =
-            |&dealer| Some(SilentDealer { dealer, duration_ms: self.find_silence_ms(context, &dealer)? });
+        let find_silent_dealer = |&dealer| {
+            let duration_ms = self.find_silence_ms(context, &dealer)?;
+            let status = self.gateways.get(&context.committee.find_gateway(&dealer)?);
+            let is_gateway_running =
+                status.is_some_and(|status| context.now_ms < status.present_ms + MAX_WAIT_MS);
+            Some(SilentDealer { dealer, duration_ms, is_gateway_running })
+        };
         context.committee.dealers.iter().filter_map(find_silent_dealer).collect()
     }
 }

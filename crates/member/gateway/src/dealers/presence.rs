@@ -99,7 +99,7 @@ impl Dealers {
         } else if is_idle_due {
             *next_idle_ms = (*now_ms + 1).next_multiple_of(IDLE_HEARTBEAT_INTERVAL_MS);
         }
-        if absent_dealers.len() == dealers.len() {
+        if dealers.is_empty() {
             return;
         }
         for is_idle in [false, true].into_iter().filter(|is_idle| !is_idle || is_idle_due) {

@@ -10,8 +10,8 @@ use vireo_crypto::PublicKey;
 use vireo_market::{
     messages::SilentDealer,
     timing::{
-        FREE_WAIT_MS, HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS, MIN_SETTLEMENT_MS, PROBE_INTERVAL_MS,
-        REPORT_LIFETIME_MS, SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS, WAIT_BUDGET_MS,
+        FREE_WAIT_MS, HEARTBEAT_INTERVAL_MS, MAX_OUTAGE_MS, MAX_WAIT_MS, MIN_SETTLEMENT_MS,
+        PROBE_INTERVAL_MS, REPORT_LIFETIME_MS, SETTLEMENT_RESERVE_MS, SILENCE_LIFETIME_MS, WAIT_BUDGET_MS,
         WAIT_BUDGET_REFILL_MS, WAIT_REVIEW_INTERVAL_MS, WAIVER_MARGIN_MS,
     },
 };
@@ -30,8 +30,8 @@ pub(super) struct Wait {
     /// The end of the attempt's quote timeout.
     pub timeout_ms: u64,
     pub expiry_ms: u64,
-    /// See [`DealerHealth::find_silence_ms`].
-    pub silence_ms: Option<u64>,
+    /// See [`DealerHealth::find_silence`].
+    pub silence: Option<SilentDealer>,
     /// Whether five members have reported the dealer, for this attempt or during it.
     pub is_confirmed: bool,
     /// Whether the dealer has the best quote and holds the award, for which its notes may wait on a slow ledger.
@@ -50,8 +50,8 @@ pub(super) struct Wait {
 struct DealerRecord {
     /// When each member has last reported the dealer as overdue.
     overdue_reports: BTreeMap<DecisionNode, u64>,
-    /// When each member has last listed the dealer as silent, and the duration that it has stated.
-    silence_reports: BTreeMap<DecisionNode, (u64, u64)>,
+    /// When each member has last listed the dealer as silent, and what it has stated.
+    silence_reports: BTreeMap<DecisionNode, (u64, SilentDealer)>,
     /// Whether an order has repeated its auction for the dealer in vain, and the dealer has not traded since. A correct
     /// dealer can be suspected, so this removes only repeats. See `journal/suspicion.md`.
     is_suspected: bool,
@@ -79,8 +79,11 @@ fn find_quorum<T: Copy>(
 }
 
 /// A silence counts from the last heartbeat, after which the gateway may have run for another interval.
-fn is_outage_long(silence_ms: u64, quote_timeout_ms: u64) -> bool {
-    silence_ms >= quote_timeout_ms + MAX_WAIT_MS + HEARTBEAT_INTERVAL_MS
+///
+/// A missing program gets no repeat, which would discard its rivals' quotes each time a gateway restarts without it.
+fn is_outage_long(silence: SilentDealer, quote_timeout_ms: u64) -> bool {
+    let max_outage_ms = if silence.is_gateway_running { MAX_WAIT_MS } else { MAX_OUTAGE_MS };
+    silence.duration_ms >= quote_timeout_ms + max_outage_ms + HEARTBEAT_INTERVAL_MS
 }
 
 impl DealerRecord {
@@ -90,13 +93,15 @@ impl DealerRecord {
         find_quorum(reports.map(|(member, _)| (*member, ())), is_counted).is_some()
     }
 
-    fn find_silence_ms(&self, now_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> Option<u64> {
+    fn find_silence(&self, now_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> Option<SilentDealer> {
         let reports =
             self.silence_reports.iter().filter(|(_, (time_ms, _))| now_ms < time_ms + SILENCE_LIFETIME_MS);
-        let mut durations_ms =
-            find_quorum(reports.map(|(member, (_, duration_ms))| (*member, *duration_ms)), is_counted)?;
-        durations_ms.sort_unstable();
-        Some(durations_ms[DECISION_WEAK_QUORUM - 1])
+        let mut silences =
+            find_quorum(reports.map(|(member, (_, silence))| (*member, *silence)), is_counted)?;
+        silences.sort_unstable_by_key(|silence| silence.duration_ms);
+        let is_gateway_running =
+            silences.iter().filter(|silence| silence.is_gateway_running).count() >= DECISION_WEAK_QUORUM;
+        Some(SilentDealer { is_gateway_running, ..silences[DECISION_WEAK_QUORUM - 1] })
     }
 
     fn compute_charged_ms(&self, now_ms: u64) -> u64 {
@@ -143,10 +148,10 @@ impl DealerHealth {
         }
         for silence in silences {
             let record = self.records.entry(silence.dealer).or_default();
-            let was_silent = record.find_silence_ms(now_ms, |venue| venue == sender.venue).is_some();
-            record.silence_reports.insert(sender, (now_ms, silence.duration_ms));
+            let was_silent = record.find_silence(now_ms, |venue| venue == sender.venue).is_some();
+            record.silence_reports.insert(sender, (now_ms, *silence));
             is_any_confirmed |=
-                !was_silent && record.find_silence_ms(now_ms, |venue| venue == sender.venue).is_some();
+                !was_silent && record.find_silence(now_ms, |venue| venue == sender.venue).is_some();
         }
         is_any_confirmed
     }
@@ -160,9 +165,9 @@ impl DealerHealth {
         self.records.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms, |_| true))
     }
 
-    /// Returns the time since the last heartbeat of a dealer that one of `venues` has confirmed as silent.
-    pub fn find_silence_ms(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> Option<u64> {
-        self.records.get(dealer)?.find_silence_ms(now_ms, |venue| venues.contains(&venue))
+    /// Returns what correct members state of a dealer that one of `venues` has confirmed as silent.
+    pub fn find_silence(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> Option<SilentDealer> {
+        self.records.get(dealer)?.find_silence(now_ms, |venue| venues.contains(&venue))
     }
 
     /// Returns how many orders may leave the queue of a late `dealer`. None waits for a dealer that is waived anyway.
@@ -171,8 +176,8 @@ impl DealerHealth {
     pub fn count_credits(&self, now_ms: u64, quote_timeout_ms: u64, dealer: &PublicKey) -> usize {
         let is_waived = self.records.get(dealer).is_some_and(|record| {
             record
-                .find_silence_ms(now_ms, |_| true)
-                .is_some_and(|silence_ms| is_outage_long(silence_ms, quote_timeout_ms))
+                .find_silence(now_ms, |_| true)
+                .is_some_and(|silence| is_outage_long(silence, quote_timeout_ms))
                 || record.compute_charged_ms(now_ms) > WAIT_BUDGET_MS / 2
         });
         if is_waived { usize::MAX } else { self.windows.count_credits(dealer) }
@@ -204,9 +209,12 @@ impl DealerHealth {
     pub fn select_waiver_time_ms(&self, now_ms: u64, dealer: &PublicKey, wait: &Wait) -> Option<u64> {
         let record = self.records.get(dealer)?;
         let is_budget_spent = record.compute_charged_ms(now_ms) + WAIT_REVIEW_INTERVAL_MS > WAIT_BUDGET_MS;
-        if let Some(silence_ms) = wait.silence_ms {
+        if let Some(silence) = wait.silence {
             let last_waiver_ms = wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
-            Some(if is_outage_long(silence_ms, wait.quote_timeout_ms) { 0 } else { last_waiver_ms })
+            match is_outage_long(silence, wait.quote_timeout_ms) {
+                true => Some(0),
+                false => (wait.is_last_attempt || silence.is_gateway_running).then_some(last_waiver_ms),
+            }
         } else if !wait.is_confirmed || wait.is_halted {
             None
         } else if wait.is_overloaded {
@@ -240,7 +248,7 @@ mod tests {
         quote_timeout_ms: 1_000,
         timeout_ms: 1_000,
         expiry_ms: 7_000,
-        silence_ms: None,
+        silence: None,
         is_confirmed: true,
         is_awarded: false,
         is_award_unconfirmed: false,
@@ -287,18 +295,22 @@ mod tests {
     #[test]
     fn take_the_duration_of_a_silence_from_a_correct_member_and_only_from_its_latest_list() {
         let mut health = DealerHealth::default();
-        for (member, duration_ms) in list_members(5).zip([0, 0, 5_000, 5_100, u64::MAX]) {
-            assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), None);
-            health.record_silences(0, member, &[SilentDealer { dealer: DEALER, duration_ms }]);
+        for (member, duration_ms) in list_members(5).zip([0, 0, 8_000, 8_100, u64::MAX]) {
+            assert_eq!(health.find_silence(0, &DEALER, &[0]), None);
+            health.record_silences(
+                0,
+                member,
+                &[SilentDealer { dealer: DEALER, duration_ms, is_gateway_running: false }],
+            );
         }
 
-        assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), Some(5_000));
-        assert_eq!(health.find_silence_ms(0, &DEALER, &[1]), None);
-        let wait = Wait { silence_ms: Some(5_000), is_halted: true, ..WAIT };
+        assert_eq!(health.find_silence(0, &DEALER, &[0]).unwrap().duration_ms, 8_000);
+        assert_eq!(health.find_silence(0, &DEALER, &[1]), None);
+        let wait = Wait { silence: health.find_silence(0, &DEALER, &[0]), is_halted: true, ..WAIT };
         assert_eq!(health.select_waiver_time_ms(0, &DEALER, &wait), Some(0));
-        assert_eq!(health.find_silence_ms(SILENCE_LIFETIME_MS, &DEALER, &[0]), None);
+        assert_eq!(health.find_silence(SILENCE_LIFETIME_MS, &DEALER, &[0]), None);
         health.record_silences(0, DecisionNode { venue: 0, index: 0 }, &[]);
-        assert_eq!(health.find_silence_ms(0, &DEALER, &[0]), None);
+        assert_eq!(health.find_silence(0, &DEALER, &[0]), None);
     }
 
     #[test]

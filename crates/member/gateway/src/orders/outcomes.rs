@@ -351,8 +351,8 @@ impl Attempt {
         conditions.remaining_ms >= conditions.quote_timeout_ms + MAX_WAIT_MS + MIN_SETTLEMENT_MS
             && (self.order.terms.list_dealers(self.reports.waived_dealers)).any(|dealer| {
                 health
-                    .find_silence_ms(conditions.now_ms, dealer, &self.order.get_authorization().venues)
-                    .is_some_and(|silence_ms| silence_ms < max_silence_ms)
+                    .find_silence(conditions.now_ms, dealer, &self.order.get_authorization().venues)
+                    .is_some_and(|silence| silence.duration_ms < max_silence_ms)
             })
     }
 

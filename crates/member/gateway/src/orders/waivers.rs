@@ -91,8 +91,8 @@ impl Progress {
         let mut next_review_ms = now_ms + WAIT_REVIEW_INTERVAL_MS;
         for dealer in order.terms.list_dealers(!earlier_waiver) {
             let mask = order.terms.get_dealer_mask(dealer);
-            let silence_ms = health.find_silence_ms(now_ms, dealer, &venues);
-            let (is_late, is_silent) = (health.is_late(now_ms, dealer, &venues), silence_ms.is_some());
+            let silence = health.find_silence(now_ms, dealer, &venues);
+            let (is_late, is_silent) = (health.is_late(now_ms, dealer, &venues), silence.is_some());
             // A slow link can delay the coordinator's own quote timeout until a short attempt has no time left.
             if awaited_dealers & mask == 0 && !(is_silent && plan.is_last && now_ms >= timeout_ms) {
                 is_probed |= is_early_probe_due && !is_silent && health.start_probe(now_ms, *dealer);
@@ -106,7 +106,7 @@ impl Progress {
                 quote_timeout_ms: conditions.quote_timeout_ms,
                 timeout_ms,
                 expiry_ms: local_expiry_ms,
-                silence_ms,
+                silence,
                 is_confirmed: reports.confirmed_dealers & mask != 0,
                 is_award_unconfirmed: awarded_dealers
                     & mask

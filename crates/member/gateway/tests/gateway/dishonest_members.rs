@@ -245,7 +245,7 @@ fn report_a_signed_quote_that_never_reached_the_venue_as_lost() {
 
     assert_eq!(fixture.get_balance(DEALERS[1], BOND_ID), [10 * MILLION, 0, 0, 0]);
     fixture.run_for(10_000);
-    assert_eq!(fixture.list_quote_states(DEALERS[1]), [QuoteState::Lost, QuoteState::Expired]);
+    assert_eq!(fixture.list_quote_states(DEALERS[1]), [QuoteState::Lost, QuoteState::Expired].repeat(2));
 }
 
 #[test]

@@ -202,9 +202,9 @@ fn repeat_an_auction_that_timed_out_while_its_dealers_gateway_restarted() {
 #[test]
 fn report_a_quote_timeout_if_a_dealers_gateway_stays_down() {
     let mut fixture = create_dealer_outage();
-    // An auction without a recently silent dealer is repeated eight times.
+    // An auction without a recently silent dealer is repeated six times.
     // The second order follows the first one's final failure, by when the outage is too long for a restart.
-    for (order_id, expected_attempt_count) in [("b", 9), ("c", 1)] {
+    for (order_id, expected_attempt_count) in [("b", 7), ("c", 1)] {
         submit_limit_order(&mut fixture, order_id);
 
         assert_eq!(fixture.wait_for_failure(order_id), Failure::QuoteTimeout);

@@ -81,7 +81,11 @@ fn keep_the_best_quote_although_two_members_report_it_overdue() {
             if let Ok(ToMember::Acknowledgement { round, credit, load, .. }) = envelope.decode()
                 && liars.contains(sender)
             {
-                let silence = SilentDealer { dealer: derive_test_key(DEALERS[1]), duration_ms: 60_000 };
+                let silence = SilentDealer {
+                    dealer: derive_test_key(DEALERS[1]),
+                    duration_ms: 60_000,
+                    is_gateway_running: true,
+                };
                 let message =
                     ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(vec![silence; 5]) };
                 *envelope = Envelope::new(envelope.peer, &message);

@@ -140,7 +140,11 @@ impl Adversary {
         if let Ok(ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(_) }) =
             envelope.decode()
         {
-            let dealers = DEALERS.map(|dealer| SilentDealer { dealer: get_key(dealer), duration_ms: 60_000 });
+            let dealers = DEALERS.map(|dealer| SilentDealer {
+                dealer: get_key(dealer),
+                duration_ms: 60_000,
+                is_gateway_running: true,
+            });
             let message =
                 ToMember::Acknowledgement { round, credit, load, silent_dealers: Some(dealers.into()) };
             *envelope = Envelope::new(envelope.peer, &message);

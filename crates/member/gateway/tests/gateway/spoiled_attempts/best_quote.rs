@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 
 use vireo_decision::peer::PeerMessage;
 use vireo_gateway::api::*;
-use vireo_market::timing::{HEARTBEAT_INTERVAL_MS, MAX_WAIT_MS};
+use vireo_market::timing::{HEARTBEAT_INTERVAL_MS, MAX_OUTAGE_MS, MAX_WAIT_MS};
 use vireo_protocol::{Mode, Side, wire::Channel};
 use vireo_prover::testing::{BOND_ID, FX_ID};
 
@@ -142,7 +142,7 @@ fn keep_the_best_quote_through_the_longest_pause_at_any_time_between_two_heartbe
         fixture.run_for(offset_ms);
         fixture.simulation.pause_node(get_gateway(DEALERS[1]));
         fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-        fixture.run_for(fixture.network.market.quote_timeout_ms + MAX_WAIT_MS - 250);
+        fixture.run_for(fixture.network.market.quote_timeout_ms + MAX_OUTAGE_MS - 250);
         fixture.simulation.resume_node(get_gateway(DEALERS[1]));
 
         assert_eq!(wait_for_winner(&mut fixture, "a").as_deref(), Some(DEALERS[1]), "offset_ms {offset_ms}");
@@ -152,7 +152,7 @@ fn keep_the_best_quote_through_the_longest_pause_at_any_time_between_two_heartbe
 #[test]
 fn keep_the_best_quote_through_successive_pauses_under_a_quote_timeout_of_two_seconds() {
     let mut fixture = Fixture::with_quote_timeout(2, 2_000).fund_members();
-    for pause_ms in [1_000, 4_000, 2_000 + MAX_WAIT_MS - 100] {
+    for pause_ms in [1_000, 4_000, 2_000 + MAX_WAIT_MS - 100, 5_500, 2_000 + MAX_OUTAGE_MS - 100] {
         let order_id = pause_ms.to_string();
         fixture.simulation.pause_node(get_gateway(DEALERS[1]));
         fixture.start_order(&create_order(&order_id, MILLION, Mode::Proven));
@@ -170,7 +170,7 @@ fn keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension() {
     let mut fixture = Fixture::new_funded(2);
     fixture.simulation.pause_node(get_gateway(DEALERS[1]));
     fixture.start_order(&create_order("a", MILLION, Mode::Proven));
-    fixture.run_for(5_500);
+    fixture.run_for(9_000);
     fixture.simulation.resume_node(get_gateway(DEALERS[1]));
 
     check_best_dealer_wins(&mut fixture, "a");
@@ -342,7 +342,7 @@ fn trade_in_the_repeated_auction_if_the_dealer_of_the_expired_quote_is_silent() 
 
     check_best_dealer_wins(&mut fixture, "a");
     let request_count = count_requests(&fixture, DEALERS[1]);
-    assert_eq!(request_count, 2);
+    assert_eq!(request_count, 3);
 }
 
 #[test]

@@ -70,7 +70,11 @@ fn keep_the_best_quote_although_two_members_report_it_overdue_and_lock_its_notes
     {
         let (mut fixture, mut colluder, _) = create_fixture();
         let holding = fixture.get_balance(DEALERS[1], BOND_ID)[0];
-        let silence = SilentDealer { dealer: derive_test_key(DEALERS[1]), duration_ms: 60_000 };
+        let silence = SilentDealer {
+            dealer: derive_test_key(DEALERS[1]),
+            duration_ms: 60_000,
+            is_gateway_running: true,
+        };
         let mut liars = LIAR_INDEXES.map(|index| get_decision_node(0, index)).into_iter().cycle();
         colluder.lock_notes(&mut fixture, holding, liars.next().unwrap());
         assert_eq!(fixture.get_balance(DEALERS[1], BOND_ID)[..2], [0, holding]);
