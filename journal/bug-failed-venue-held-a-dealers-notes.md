@@ -4,8 +4,11 @@
 
 **Cause.** A certified trade held its notes until its quote expired, which is longer than an auction waits.
 
-**Fix.** An award that three members of another venue have sent takes those notes, once the trade's venue has settled nothing for the gateway in 2 s of ledger time.
-A halt stops that clock, and a venue that is only overloaded keeps settling.
+**Fix.** An award that three members of another venue have sent takes those notes, once the trade's venue has settled nothing for the gateway in 2 s on both clocks.
+A halt stops ledger time, and a venue that is only overloaded keeps settling.
+
+**Failed first.** Ledger time alone. It jumps when a gateway catches up, so two seeds reused the notes of a trade that had just been certified:
+`keep_the_notes_of_a_new_certified_trade_when_the_gateway_catches_up_with_the_ledger`.
 
 **Cost.** Such an award waits up to 2.6 s. If the stalled trade arrives after all, one of the two is refused and repeated.
 

@@ -46,6 +46,7 @@ That is the price of never excluding a correct dealer. A client can stop naming 
 | A suspect gets only the award timeout of 1 s | Not built. A correct dealer's award waits up to 2.6 s for the notes of a failed venue, and would lose. |
 | Suspects fund in advance | Not built. It brings back the contention for notes that [awards](dealer-funding.md) removed. |
 | Suspicion that applies only at T + 3 s | Built first. A dealer whose ignored quotes expire after 1.9 s then took 5 auctions of every order. A suspect's award is now waived at once after one expiry, which makes it 5, 2, 2. |
+| Asking a dealer again after its order has waived its award | Landed first. In 2 of 2,500 seeds each repeat waited for the award until the rivals' short-lived quotes had expired, and so did the order. `ask_no_dealer_again_in_an_order_that_has_waived_its_award` shows it. |
 | Changing only the client's side | Built first. 13 of the 30 orders then did not ask the dealer that ignored awards: its own gateway had excluded three decision nodes, and with them the correct client. |
 
 ## Changed tests

@@ -130,7 +130,7 @@ pub const fn compute_time_budget_ms(quote_timeout_ms: u64, failed_count: u64) ->
 pub const UNCERTIFIED_HOLD_MS: u64 = MAX_WAIT_MS;
 /// After this time without a certificate, another member's waiting award takes a funded quote's notes.
 pub const PREEMPTION_DELAY_MS: u64 = 1_000;
-/// After this much ledger time in which a venue has settled no trade of a gateway's dealers, another venue's waiting award
+/// After this time, on both clocks, in which a venue has settled no trade of a gateway's dealers, another venue's waiting award
 /// takes the notes of its certified trades.
 pub const STALLED_VENUE_MS: u64 = 2_000;
 /// An award that gets its notes within this time is funded before [`AWARD_TIMEOUT_MS`]. It covers one split.

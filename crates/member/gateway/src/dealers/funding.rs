@@ -35,6 +35,13 @@ pub(super) struct AwardTerms {
     pub was_refused: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Time {
+    local_ms: u64,
+    /// The time up to which the gateway has read the ledger. It stops in a halt, and jumps after a lag.
+    ledger_ms: u64,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Hold {
     /// From `yield_ms` on, the dealer's own orders must yield their notes.
@@ -59,8 +66,8 @@ enum Hold {
     Released,
     /// `has_blocked` is whether the notes have since kept another request from being quoted or funded.
     Certified {
-        /// That of the certificate, or of a later attempt's award.
-        ledger_time_ms: u64,
+        /// The time of the certificate, or of a later attempt's award.
+        since: Time,
         has_blocked: bool,
     },
     /// An earlier process has funded the quote, and may have seen its certificate.
@@ -108,8 +115,8 @@ pub(super) struct Reservations {
     reservations: BTreeMap<ReservationId, Reservation>,
     next_id: ReservationId,
     next_check_ms: u64,
-    /// The time up to which the gateway has read the ledger.
-    ledger_time_ms: u64,
+    /// That of the current round.
+    time: Time,
     /// The ledger time at which each venue has last settled a trade that had held notes.
     progress_times_ms: BTreeMap<VenueId, u64>,
     /// The holdings whose certified trades have caused a decline or a shortfall since the last check.
@@ -224,7 +231,7 @@ impl Reservations {
             }
             match &mut reservation.hold {
                 Hold::Uncertified { .. } => reservation.hold = Hold::Signing { awarded_ms: now_ms },
-                Hold::Certified { ledger_time_ms, .. } => *ledger_time_ms = self.ledger_time_ms,
+                Hold::Certified { since, .. } => *since = self.time,
                 _ => {}
             }
             return id;
@@ -348,9 +355,7 @@ impl Reservations {
                 return reservation.hold = Hold::Released;
             }
             Hold::Released if !reservation.restore_inputs(accounts, id) => return,
-            _ => {
-                reservation.hold = Hold::Certified { ledger_time_ms: self.ledger_time_ms, has_blocked: false }
-            }
+            _ => reservation.hold = Hold::Certified { since: self.time, has_blocked: false },
         }
         if is_expected {
             accounts.update_allocator(reservation.pair.0).record_certificate(Holder::Quote(id));
@@ -374,7 +379,7 @@ impl Reservations {
             }
             (Ending::Expiry, Hold::Certified { .. }) => self.actions.push(FundingAction::Distrust(*pair)),
             (Ending::Other, Hold::Certified { .. }) => {
-                _ = self.progress_times_ms.insert(*venue, self.ledger_time_ms)
+                _ = self.progress_times_ms.insert(*venue, self.time.ledger_ms)
             }
             _ => {}
         }
@@ -387,7 +392,7 @@ impl Reservations {
 
     /// Frees the notes that lack a certificate for too long, and those that a waiting award may preempt.
     pub fn check_holds(&mut self, accounts: &mut Accounts, now_ms: u64, ledger_time_ms: u64) {
-        self.ledger_time_ms = ledger_time_ms;
+        self.time = Time { local_ms: now_ms, ledger_ms: ledger_time_ms };
         let Some(lateness_ms) = now_ms.checked_sub(self.next_check_ms) else { return };
         let previous_check_ms = self.next_check_ms.saturating_sub(HOLD_CHECK_INTERVAL_MS);
         self.next_check_ms = now_ms + HOLD_CHECK_INTERVAL_MS;
@@ -406,9 +411,10 @@ impl Reservations {
             };
             let is_blocking =
                 |holding| waiting_members.contains_key(&holding) || exhausted_holdings.contains(&holding);
-            let is_venue_stalled = |since_ms: u64| {
+            let is_venue_stalled = |since: Time| {
                 let progress_ms = self.progress_times_ms.get(&reservation.venue).copied().unwrap_or(0);
-                ledger_time_ms >= since_ms.max(progress_ms) + STALLED_VENUE_MS
+                now_ms >= since.local_ms + STALLED_VENUE_MS
+                    && ledger_time_ms >= since.ledger_ms.max(progress_ms) + STALLED_VENUE_MS
             };
             let is_awaited_elsewhere = |holding| {
                 waiting_venues
@@ -434,17 +440,16 @@ impl Reservations {
                 {
                     Hold::Released
                 }
-                Hold::Certified { ledger_time_ms: since_ms, .. }
-                    if is_venue_stalled(since_ms)
-                        && reservation.list_holdings().any(is_awaited_elsewhere) =>
+                Hold::Certified { since, .. }
+                    if is_venue_stalled(since) && reservation.list_holdings().any(is_awaited_elsewhere) =>
                 {
                     self.actions.push(FundingAction::Distrust(reservation.pair));
                     Hold::Released
                 }
-                Hold::Certified { ledger_time_ms, has_blocked: false }
+                Hold::Certified { since, has_blocked: false }
                     if reservation.list_holdings().any(is_blocking) =>
                 {
-                    reservation.hold = Hold::Certified { ledger_time_ms, has_blocked: true };
+                    reservation.hold = Hold::Certified { since, has_blocked: true };
                     continue;
                 }
                 _ => continue,

@@ -165,6 +165,15 @@ impl DealerHealth {
         self.records.iter().all(|(other, record)| other == dealer || !record.is_late(now_ms, |_| true))
     }
 
+    /// Returns whether several running dealers are late. Other gateways' orders may then be saturating them, which only
+    /// time can show, so no order gives up on one before its own deadline requires it.
+    pub fn are_several_late(&self, now_ms: u64) -> bool {
+        let is_late = |record: &&DealerRecord| {
+            record.is_late(now_ms, |_| true) && record.find_silence(now_ms, |_| true).is_none()
+        };
+        self.records.values().filter(is_late).nth(1).is_some()
+    }
+
     /// Returns what correct members state of a dealer that one of `venues` has confirmed as silent.
     pub fn find_silence(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> Option<SilentDealer> {
         self.records.get(dealer)?.find_silence(now_ms, |venue| venues.contains(&venue))
@@ -221,7 +230,10 @@ impl DealerHealth {
             (is_budget_spent && self.is_only_late_dealer(now_ms, dealer))
                 .then_some(wait.timeout_ms + FREE_WAIT_MS)
         } else {
-            let is_suspects_award = record.is_suspected && wait.is_awarded && !wait.is_award_unconfirmed;
+            let is_suspects_award = record.is_suspected
+                && wait.is_awarded
+                && !wait.is_award_unconfirmed
+                && !self.are_several_late(now_ms);
             [
                 wait.do_responses_expire.then_some(0),
                 (is_budget_spent && !wait.is_award_unconfirmed).then_some(wait.timeout_ms + FREE_WAIT_MS),

@@ -98,7 +98,10 @@ impl Orders {
         else {
             return self.admit_order(context, nullifier);
         };
-        let is_last_attempt = open.progress.history.is_last_attempt(&self.create_conditions(context, open));
+        let is_last_attempt = open
+            .progress
+            .history
+            .is_last_attempt(&self.create_conditions(context, open), &self.dealer_health);
         let late_dealers = Vec::from_iter(
             list_open_dealers(
                 &context.configuration,

@@ -55,6 +55,8 @@ pub(super) enum FailedMatch {
     InputSpent,
     /// The funded quote has expired on its way to the ledger, which a late rival or a leader can cause.
     QuoteExpired,
+    /// The order has waived its award. A repeat that waited for it again could let the other quotes expire again.
+    WaivedAward,
 }
 
 #[derive(Default)]
@@ -81,11 +83,12 @@ pub(super) struct History {
 
 impl History {
     /// Returns whether an attempt that starts now waives an overdue dealer instead of being repeated.
-    pub fn is_last_attempt(&self, conditions: &Conditions) -> bool {
+    pub fn is_last_attempt(&self, conditions: &Conditions, health: &DealerHealth) -> bool {
         conditions.is_deadline_near(0)
             || self.incomplete_count >= MAX_INCOMPLETE_ATTEMPTS
             || (self.incomplete_count >= MIN_INCOMPLETE_ATTEMPTS
-                && conditions.is_deadline_near(MIN_FAILED_MATCHES))
+                && conditions.is_deadline_near(MIN_FAILED_MATCHES)
+                && !health.are_several_late(conditions.now_ms))
     }
 
     /// Returns whether so many attempts have expired that the order waits for an overdue dealer no longer.
@@ -105,7 +108,9 @@ impl History {
         attempt_number: u16,
         cause: FailedMatch,
     ) -> bool {
-        self.failed_matches.insert((dealer, attempt_number), cause).is_none()
+        let is_first = !self.failed_matches.contains_key(&(dealer, attempt_number));
+        self.failed_matches.entry((dealer, attempt_number)).or_insert(cause);
+        is_first
     }
 
     /// Returns whether the order goes on without `dealer`. That makes it a suspect, unless its quotes have only expired.
@@ -116,6 +121,9 @@ impl History {
         health: &mut DealerHealth,
     ) -> bool {
         let causes = self.failed_matches.range((dealer, 0)..=(dealer, u16::MAX)).map(|(_, cause)| *cause);
+        if causes.clone().any(|cause| cause == FailedMatch::WaivedAward) {
+            return true;
+        }
         let failure_count = causes.clone().count();
         let is_suspicious =
             causes.filter(|cause| *cause != FailedMatch::QuoteExpired).count() >= MIN_FAILED_MATCHES;

@@ -9,7 +9,7 @@ use vireo_protocol::limits::{DECISION_QUORUM, DECISION_WEAK_QUORUM};
 use super::{
     attempt::Attempt,
     dealer_health::{DealerHealth, Wait},
-    history::Conditions,
+    history::{Conditions, FailedMatch},
     order_state::{Action, Phase, Progress},
     outcomes::Sender,
 };
@@ -136,6 +136,10 @@ impl Progress {
                     let has_had_repeat = self.history.incomplete_count + self.history.expired_count > 0;
                     if is_awarded && has_had_repeat && !is_silent {
                         health.set_suspected(*dealer, true);
+                        if !wait.is_award_unconfirmed {
+                            let number = order.get_authorization().attempt;
+                            self.history.record_failed_match(*dealer, number, FailedMatch::WaivedAward);
+                        }
                     }
                 }
                 waiver_ms => {

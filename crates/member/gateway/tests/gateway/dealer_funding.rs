@@ -800,3 +800,26 @@ fn fund_no_attempt_at_an_order_whose_trade_the_dealer_has_read() {
         assert!(!responses.is_empty() && responses.iter().all(|(_, response)| response.as_quote().is_none()));
     }
 }
+
+#[test]
+fn keep_the_notes_of_a_new_certified_trade_when_the_gateway_catches_up_with_the_ledger() {
+    let (mut fixture, mut client, _) = create_fixture();
+    let is_response = |_: &PublicKey, envelope: &Envelope| {
+        (envelope.peer, envelope.channel) == (get_gateway(DEALER), Channel::LedgerResponse)
+    };
+    let responses = hold_messages(&mut fixture, is_response);
+    fixture.run_for(2_500);
+    let order = client.lock_notes(&mut fixture, HOLDING, get_decision_node(0, 5));
+    report_win(&mut fixture, &order, &[4, 5, 6]);
+    let waiting_order = client.sign_order(&mut fixture, MILLION);
+    for index in 0..3 {
+        request_and_award(&mut fixture, &waiting_order, get_decision_node(1, index));
+    }
+    release_messages(&mut fixture, &responses);
+    let messages = record_messages(&mut fixture);
+
+    fixture.run_for(800);
+    assert_eq!(messages.borrow().fundings, []);
+    fixture.run_for(1_500);
+    assert_ne!(messages.borrow().fundings, []);
+}

@@ -79,6 +79,32 @@ fn bound_the_awards_and_the_delay_of_a_dealer_that_funds_none() {
     assert_eq!(measure_modified_dealer(fund_missing_note), (6 + 2 * 11, [1, 0]));
 }
 
+/// The rival's quotes are too old for an award by the time that any waiver ends the best dealer's.
+#[test]
+fn ask_no_dealer_again_in_an_order_that_has_waived_its_award() {
+    let mut fixture = Fixture::new_funded(1);
+    let limits = DealerLimits { quote_lifetime_ms: Some(2_000), ..Default::default() };
+    fixture
+        .send_call(DEALERS[0], Call::SetDealerLimits { member: parse_member(DEALERS[0]), limits })
+        .unwrap();
+    fixture.start_order(&create_order("a", MILLION, Mode::Proven));
+
+    let mut queue = std::collections::VecDeque::new();
+    for elapsed_ms in (0..30_000).step_by(100) {
+        let messages = hold_messages(&mut fixture, |sender, envelope| {
+            *sender == get_gateway(DEALERS[1]) && envelope.channel == vireo_protocol::wire::Channel::ToVenue
+        });
+        fixture.run_for(100);
+        messages.borrow_mut().retain(|(_, envelope)| !matches!(envelope.decode(), Ok(ToVenue::Fundings(_))));
+        queue.push_back(messages);
+        if elapsed_ms >= 800 {
+            release_messages(&mut fixture, &queue.pop_front().unwrap());
+        }
+    }
+
+    fixture.wait_for_settlement("a", DEALERS[0]);
+}
+
 #[test]
 fn let_a_suspect_win_if_it_funds_within_its_auction_and_repeat_for_it_afterwards() {
     let mut fixture = Fixture::new_funded(1);

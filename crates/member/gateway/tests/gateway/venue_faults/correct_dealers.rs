@@ -158,3 +158,25 @@ fn keep_quoting_to_a_client_whose_awards_have_failed_at_every_member_of_a_venue(
 
     check_best_quote_wins(&mut fixture, "later");
 }
+
+/// Another gateway's orders delay every funding of both dealers, and the rival recovers first.
+#[test]
+fn keep_the_best_quote_of_a_dealer_whose_fundings_are_as_late_as_its_rivals() {
+    let (mut fixture, gateways) = (Fixture::new_funded(1), DEALERS.map(get_gateway));
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
+    hold_messages(&mut fixture, move |sender, envelope| {
+        gateways.contains(sender) && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+    let dealers = vec![parse_member(DEALERS[0])];
+    fixture.start_order(&NewOrder { dealers, ..create_order("rival", MILLION / 10, Mode::Proven) });
+    fixture.start_order(&create_order("a", MILLION / 10, Mode::Proven));
+    fixture.run_for(11_000);
+    let fundings = hold_messages(&mut fixture, move |sender, envelope| {
+        *sender == gateways[1] && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
+    });
+    fixture.run_for(8_000);
+
+    release_messages(&mut fixture, &fundings);
+
+    check_best_quote_wins(&mut fixture, "a");
+}
