@@ -249,3 +249,28 @@ fn refuse_no_instruction_of_short_lived_orders_that_all_members_coordinate() {
     (0..8).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[1])));
     assert_eq!(fixture.count_refusals(), 0);
 }
+
+/// The pause starts while several rounds and a poll await their acknowledgements.
+#[test]
+fn trade_beside_a_gateway_that_never_responds_after_a_pause_of_the_clients_gateway() {
+    let (mut fixture, [gateway, dealer]) = (Fixture::new_funded(1), [CLIENT, DEALERS[1]].map(get_gateway));
+    fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
+    fixture.deposit_notes(DEALERS[0], BOND_ID, &[MILLION; 8]);
+    let acknowledgements = hold_messages(&mut fixture, move |sender, envelope| {
+        (*sender == dealer && envelope.channel == Channel::ToVenue)
+            || matches!(envelope.decode(), Ok(ToMember::Acknowledgement { .. }))
+    });
+    for index in 0..6 {
+        fixture.start_order(&create_order(&index.to_string(), MILLION / 10, Mode::Proven));
+        fixture.run_for(25);
+    }
+    fixture.simulation.pause_node(gateway);
+    acknowledgements.borrow_mut().retain(|(sender, _)| *sender != dealer);
+    release_messages(&mut fixture, &acknowledgements);
+    hold_venue_messages(&mut fixture, DEALERS[1]);
+    fixture.run_for(2_000);
+
+    fixture.simulation.resume_node(gateway);
+
+    (0..6).for_each(|index| drop(fixture.wait_for_settlement(&index.to_string(), DEALERS[0])));
+}
