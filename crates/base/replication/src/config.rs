@@ -79,14 +79,23 @@ pub enum Reachability {
     Uncertain,
 }
 
-/// A replica's path to the nodes without which a session cannot work. A leader that has lost it passes the session to a
-/// peer that has it.
-pub trait Uplink: Debug + Send + Sync {
-    /// Returns whether this replica's session lacks those nodes. It runs on the storage thread.
-    fn is_lost(&self) -> bool;
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+pub enum Committee {
+    Settlement,
+    /// Its decision nodes.
+    Venue(vireo_protocol::VenueId),
+}
 
-    /// Tries new connections to them. It may block for 2 s.
-    fn probe(&self) -> Reachability;
+/// A replica's paths to the committees that a session needs. A leader that has lost one passes the session to a peer that
+/// has that one, and all of the leader's.
+pub trait Uplink: Debug + Send + Sync {
+    /// Returns what this replica's session reaches. It runs on the storage thread.
+    fn list_committees(&self) -> std::collections::BTreeMap<Committee, Reachability>;
+
+    /// Tries new connections to `committee`. It may block for 2 s.
+    fn probe(&self, committee: Committee) -> Reachability;
 }
 
 #[derive(Clone, Debug)]

@@ -24,7 +24,8 @@ mod table;
 
 pub use cache::Cache;
 pub use config::{
-    ExternalState, FileSpec, GroupConfig, LogSpec, Reachability, Retention, StartMode, StorageConfig, Uplink,
+    Committee, ExternalState, FileSpec, GroupConfig, LogSpec, Reachability, Retention, StartMode,
+    StorageConfig, Uplink,
 };
 pub use error::StorageError;
 pub use group::{Obstacle, ReplicaMessage, apply_raft_log};

@@ -140,6 +140,33 @@ fn refuse_a_saved_roll_whose_time_is_damaged() {
 }
 
 #[test]
+fn take_only_the_committed_updates_from_the_shared_file_after_every_holder_has_lost_its_disk() {
+    let test = start_sandbox(0);
+    test.apply_change("change-calendar --add-holidays 2027-01-18");
+    let nodes = test.network.get_endpoints().nodes.iter().map(|node| node.name.clone());
+    let holders = Vec::from_iter(nodes.filter(|name| !name.starts_with("settlement-")));
+    holders.iter().for_each(|name| test.network.kill_node(name).unwrap());
+    holders.iter().for_each(|name| test.delete_data(name));
+    // The ledger lacks the second update, as after a recovery that has discarded it.
+    let shared_file = test.get_path("net/market-updates.json");
+    edit_json_file(&shared_file, |content| {
+        let mut lost = content["updates"][0].clone();
+        lost["update"]["changes"][0]["add_holiday"] = json!("2027-01-19");
+        content["updates"].as_array_mut().unwrap().push(lost);
+        content.as_object_mut().unwrap().remove("checksum");
+    });
+
+    let test = test.restart_network();
+
+    fs::remove_file(shared_file).unwrap();
+    buy_bond(&test, "after --limit 102", 0);
+    let active_replica = test.find_active_replica(CLIENT_GATEWAY);
+    let path = test.network.get_layout().get_data_directory(&active_replica).join("market-updates.json");
+    let updates = fs::read_to_string(path).unwrap();
+    assert!(updates.contains("2027-01-18") && !updates.contains("2027-01-19"), "{updates}");
+}
+
+#[test]
 fn refuse_a_saved_update_that_differs_from_the_one_on_the_ledger() {
     const EXPECTED_ERROR: &str = "market update 1 in market-updates.json is not the one on the ledger";
     let test = start_sandbox(0);

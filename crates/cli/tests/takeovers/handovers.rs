@@ -1,8 +1,8 @@
-//! Replicas that have a quorum, and cannot get the gateway's lease.
+//! Replicas that have a quorum, and cannot get the gateway's lease or reach its venue.
 
 use std::{fs, thread, time::Duration};
 
-use vireo_runtime::{NodeConfig, ReplicaState, write_json, write_toml};
+use vireo_runtime::{Addresses, NodeConfig, ReplicaState, write_json, write_toml};
 
 use crate::{
     CLIENT_GATEWAY, DEALERS,
@@ -29,16 +29,34 @@ fn pass_the_session_only_to_a_replica_that_reaches_the_settlement_nodes() {
     thread::sleep(HALT_DURATION);
     nodes.iter().for_each(|node| test.network.resume_node(node).unwrap());
 
-    // No replica has the address of any other node, or listens where those dial it, so the elected one stays `starting`.
-    let (addresses, mut no_addresses) = (config.load_addresses().unwrap(), config.load_addresses().unwrap());
-    no_addresses.rpc.clear();
-    let get_addresses_file = |index| test.get_path(&format!("addresses-{index}.json"));
     test.run_vireo("wallet transfer --id T1 --to client-2 --asset USD --amount 1");
     assert_eq!(count_handovers(&gateway), 0);
+
+    let mut no_addresses = config.load_addresses().unwrap();
+    no_addresses.rpc.clear();
+    check_handover(&gateway, &no_addresses, ReplicaState::Starting);
+}
+
+#[test]
+fn pass_the_session_to_a_replica_that_reaches_the_venue() {
+    let test = start_network();
+    let gateway = Gateway { test: &test, name: CLIENT_GATEWAY };
+    let config = gateway.load_config(gateway.wait_until_complete()[0]);
+    let (mut addresses, configuration) =
+        (config.load_addresses().unwrap(), config.load_configuration().unwrap());
+    addresses.rpc.retain(|key, _| !configuration.venues[0].decision_nodes.contains(key));
+    check_handover(&gateway, &addresses, ReplicaState::Active);
+}
+
+/// Restarts each replica with `partial_addresses`, and on a port that no node dials, so the elected one stays in
+/// `elected_state`. One of its peers then gets all addresses, and must take over.
+fn check_handover(gateway: &Gateway, partial_addresses: &Addresses, elected_state: ReplicaState) {
+    let (test, addresses) = (gateway.test, gateway.load_config(0).load_addresses().unwrap());
+    let get_addresses_file = |index| test.get_path(&format!("addresses-{index}.json"));
     test.network.kill_node(gateway.name).unwrap();
     let (_reservation, ports) = reserve_ports(3);
     for (index, port) in (0..3).zip(ports) {
-        write_json(get_addresses_file(index), &no_addresses).unwrap();
+        write_json(get_addresses_file(index), partial_addresses).unwrap();
         let config = NodeConfig {
             addresses_file: get_addresses_file(index),
             listen_address: ([127, 0, 0, 1], port).into(),
@@ -47,13 +65,13 @@ fn pass_the_session_only_to_a_replica_that_reaches_the_settlement_nodes() {
         write_toml(gateway.get_config_file(index), &config).unwrap();
     }
     test.network.restart_node(gateway.name).unwrap();
-    let elected = gateway.wait_for_state(&[0, 1, 2], ReplicaState::Starting);
+    let elected = gateway.wait_for_state(&[0, 1, 2], elected_state);
 
     let connected = (elected + 2) % 3;
     write_json(get_addresses_file(connected), &addresses).unwrap();
 
     gateway.wait_for_state(&[connected], ReplicaState::Active);
-    submit_order(&gateway, connected, "a", &DEALERS);
+    submit_order(gateway, connected, "a", &DEALERS);
 }
 
 #[test]

@@ -96,6 +96,8 @@ pub struct MarketFollower<C> {
     /// `None` while the market lacks no update.
     next_fetch_ms: Option<u64>,
     fetch_count: u64,
+    /// From the first update on. They count like a peer's answer to each fetch.
+    spare_updates: Vec<MarketUpdate>,
     next_poll_ms: u64,
     resolver: RollResolver,
     header_reader: HeaderReader,
@@ -128,6 +130,7 @@ impl<C: MarketCore> MarketFollower<C> {
             change_count: None,
             next_fetch_ms: None,
             fetch_count: 0,
+            spare_updates: Vec::new(),
             next_poll_ms: 0,
             resolver: RollResolver::default(),
             header_reader: HeaderReader::default(),
@@ -146,6 +149,11 @@ impl<C: MarketCore> MarketFollower<C> {
 
     pub fn with_signing_key(self, signing_key: SigningKey) -> Self {
         Self { signing_key: Some(signing_key), ..self }
+    }
+
+    /// Applies those of `spare_updates` that the ledger commits to, although no peer may hold them any longer.
+    pub fn with_spare_updates(self, spare_updates: Vec<MarketUpdate>) -> Self {
+        Self { spare_updates, ..self }
     }
 
     pub fn get_core_mut(&mut self) -> &mut C {
@@ -479,6 +487,9 @@ impl<C: MarketCore> Core for MarketFollower<C> {
         self.compare_with_ledger(now_ms, &mut effects.outbox);
         if self.next_fetch_ms.is_some_and(|fetch_ms| fetch_ms <= now_ms) {
             self.fetch_updates(now_ms, &mut effects.outbox);
+            if self.spare_updates.len() as u64 > self.market.get_update_count() {
+                self.apply_updates(now_ms, 0, self.spare_updates.clone(), effects);
+            }
         }
         if self.get_next_poll_ms().is_some_and(|poll_ms| poll_ms <= now_ms) {
             self.next_poll_ms = now_ms + PUBLICATION_POLL_INTERVAL_MS;

@@ -66,6 +66,15 @@ impl UpdatesFile {
         Ok((file, market))
     }
 
+    /// Returns the unverified updates in the file beside the market file, if the node has no file of its own.
+    pub fn read_spare_updates(config: &NodeConfig) -> anyhow::Result<Vec<MarketUpdate>> {
+        let path = config.market_file.as_ref().map(|path| path.with_file_name(UPDATES_FILE));
+        let is_empty = !Self::in_directory(&config.data_directory).0.exists();
+        let Some(path) = path.filter(|path| is_empty && path.exists()) else { return Ok(Vec::new()) };
+        let Content { updates, .. } = read_secret_json(&path)?;
+        Ok(updates.into_iter().map(|committed| committed.update).collect())
+    }
+
     /// Applies the updates, the rolls and the publication that `market` lacks. An absent file holds none.
     pub fn update_market(&self, market: Market) -> anyhow::Result<Market> {
         if !self.0.exists() {

@@ -12,6 +12,9 @@ use crate::DecisionCore;
 pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
     let (store, market) = UpdatesFile::open(config)?;
     let market = Arc::new(market);
+    let spare_updates = UpdatesFile::read_spare_updates(config)
+        .inspect_err(|error| tracing::warn!("ignoring the market updates beside market_file: {error:#}"))
+        .unwrap_or_default();
     let trusted_peers: Vec<_> =
         market.get_gateways().iter().copied().chain(config.drop_copy_keys.clone()).collect();
     run_node(config, trusted_peers, |NodeContext { configuration, signing_key, seed, entries, .. }| {
@@ -30,7 +33,8 @@ pub fn run_decision_node(config: &NodeConfig) -> anyhow::Result<()> {
             .with_drop_copy(drop_copy_directory.clone(), reader_keys.clone());
             anyhow::Ok(
                 MarketFollower::new(core, market.clone(), store.clone(), own_key, &seed)
-                    .with_signing_key(signing_key.clone()),
+                    .with_signing_key(signing_key.clone())
+                    .with_spare_updates(spare_updates.clone()),
             )
         };
         if configuration.find_slot(&own_key).is_some() {

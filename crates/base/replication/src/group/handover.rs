@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -16,7 +17,7 @@ use super::{
     messages::{Request, Response},
     types::Command,
 };
-use crate::{GroupConfig, Reachability, Status, Uplink, streams::Operation};
+use crate::{Committee, GroupConfig, Reachability, Status, Uplink, streams::Operation};
 
 const UPLINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -50,35 +51,51 @@ pub async fn wait_for_disk_stall(raft: &Raft, group: &GroupConfig) {
     }
 }
 
-pub async fn probe_uplink(uplink: Arc<dyn Uplink>) -> Reachability {
-    spawn_blocking(move || uplink.probe()).await.unwrap_or(Reachability::Uncertain)
+pub async fn probe_uplink(uplink: Arc<dyn Uplink>, committee: Committee) -> Reachability {
+    spawn_blocking(move || uplink.probe(committee)).await.unwrap_or(Reachability::Uncertain)
 }
 
-/// Returns the index of a current voter whose uplink works both before and after a probe that shows the leader's as
-/// unreachable. The end of a halt cannot look like that.
-pub async fn wait_for_connected_peer(link: &Arc<Link>, group: &GroupConfig, status: &Mutex<Status>) -> u8 {
+/// Returns the index of a current voter that reaches a committee both before and after a probe that shows it as unreachable
+/// for the leader, with that committee. The end of an outage cannot look like that. The voter also reaches each committee
+/// that the leader does, so the session does not return.
+pub async fn wait_for_connected_peer(
+    link: &Arc<Link>,
+    group: &GroupConfig,
+    status: &Mutex<Status>,
+) -> (u8, Committee) {
     let Some(uplink) = &group.uplink else { return std::future::pending().await };
-    let is_connected_voter = async |peer_index: u8| {
+    let list_committees = |expected: Reachability| {
+        let committees = uplink.list_committees().into_iter();
+        Vec::from_iter(committees.filter(|(_, actual)| *actual == expected).map(|(committee, _)| committee))
+    };
+    let is_connected_voter = async |peer_index: u8, committee: Committee| {
         let is_candidate = {
             let status = status.lock();
             status.voters.contains(&peer_index) && status.current_replicas.contains(&peer_index)
         };
         is_candidate
             && matches!(
-                link.send_request(peer_index, Request::ProbeUplink, REQUEST_TIMEOUT).await,
+                link.send_request(peer_index, Request::ProbeUplink(committee), REQUEST_TIMEOUT).await,
                 Ok(Response::Uplink { is_reachable: true })
             )
     };
+    let is_lost = |committee| list_committees(Reachability::Unreachable).contains(&committee);
     loop {
         sleep(UPLINK_CHECK_INTERVAL).await;
-        for peer_index in group.list_peers() {
-            if uplink.is_lost()
-                && is_connected_voter(peer_index).await
-                && probe_uplink(uplink.clone()).await == Reachability::Unreachable
-                && is_connected_voter(peer_index).await
-                && uplink.is_lost()
-            {
-                return peer_index;
+        for committee in list_committees(Reachability::Unreachable) {
+            for peer_index in group.list_peers() {
+                if !(is_lost(committee)
+                    && is_connected_voter(peer_index, committee).await
+                    && probe_uplink(uplink.clone(), committee).await == Reachability::Unreachable)
+                {
+                    continue;
+                }
+                let required = list_committees(Reachability::Reachable).into_iter().chain([committee]);
+                let results =
+                    join_all(required.map(|required| is_connected_voter(peer_index, required))).await;
+                if !results.contains(&false) && is_lost(committee) {
+                    return (peer_index, committee);
+                }
             }
         }
     }

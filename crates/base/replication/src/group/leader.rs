@@ -277,9 +277,13 @@ impl Leader<'_> {
                 self.transfer_leadership(None).await;
                 tracing::warn!("passed the session to another replica, since only this one's disk has stalled");
             }
-            peer_index = wait_for_connected_peer(self.link, self.group, &self.context.status) => {
+            (peer_index, committee) = wait_for_connected_peer(self.link, self.group, &self.context.status) => {
                 self.transfer_leadership(Some(peer_index)).await;
-                tracing::warn!(peer_index, "passed the session to a replica that reaches the settlement nodes");
+                tracing::warn!(
+                    peer_index,
+                    ?committee,
+                    "passed the session to a replica that reaches the settlement nodes and the lost committee"
+                );
             }
             never = manage_voters => match never {},
             never = first_sender => match never {},

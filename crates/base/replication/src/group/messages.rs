@@ -82,7 +82,7 @@ pub enum Request {
         chunks: Vec<Chunk>,
     },
     /// See [`crate::Uplink`].
-    ProbeUplink,
+    ProbeUplink(crate::Committee),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -155,9 +155,9 @@ impl Server {
         Ok(match request {
             Request::GetPosition => Response::Position(self.get_position()),
             Request::ExchangeState(state) => self.exchange_state(&state),
-            Request::ProbeUplink => {
+            Request::ProbeUplink(committee) => {
                 let is_reachable = match self.uplink.clone().filter(|_| vote_gate == VoteGate::Open) {
-                    Some(uplink) => probe_uplink(uplink).await == Reachability::Reachable,
+                    Some(uplink) => probe_uplink(uplink, committee).await == Reachability::Reachable,
                     None => false,
                 };
                 Response::Uplink { is_reachable }

@@ -23,8 +23,9 @@ use vireo_transport::{AddressBook, Endpoint, EndpointConfig, TransportEvent};
 use super::{
     LEASE_DURATION, LeaseHolder, LeaseRequest, LeaseResponse, derive_token,
     holder::{HAS_GRANTS, LeaseRefused},
+    venue_links::VenueLinks,
 };
-use crate::{LeaseRequirement, Role};
+use crate::{LeaseRequirement, NodeConfig, Role};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval between requests while the process does not hold the lease.
@@ -73,16 +74,17 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    /// Also returns the future that holds the lease if `role` needs one. It fails if another process keeps the lease.
+    /// Also returns the future that holds the lease if the node's role needs one. It fails if another process keeps the lease.
     pub fn new(
-        role: Role,
+        config: &NodeConfig,
         holder: LeaseHolder,
         secret: Secret,
         node_endpoint: Endpoint,
         addresses: AddressBook,
         first_configuration: Arc<Configuration>,
-    ) -> (Self, impl Future<Output = anyhow::Result<()>>) {
-        let is_needed = matches!(role, Role::Gateway | Role::Issuer);
+    ) -> (Self, impl Future<Output = anyhow::Result<()>> + use<>) {
+        let is_needed = matches!(config.role, Role::Gateway | Role::Issuer);
+        let venue_links = config.replica_index.map(|_| VenueLinks::default());
         let (state_sender, state) = watch::channel(LeaseState::new(!is_needed, false, Default::default()));
         let (configuration, configuration_receiver) = watch::channel(None);
         let get_configuration =
@@ -99,6 +101,7 @@ impl Lease {
                     addresses,
                     get_configuration,
                     state_sender,
+                    venue_links,
                 )
                 .await
             } else {
@@ -176,6 +179,7 @@ async fn hold_lease(
     addresses: AddressBook,
     get_configuration: impl Fn() -> Arc<Configuration>,
     lease_state: watch::Sender<LeaseState>,
+    mut venue_links: Option<VenueLinks>,
 ) -> anyhow::Result<()> {
     let config = EndpointConfig { addresses, ..EndpointConfig::new(SigningKey::generate(&mut rand::rng())) };
     let (endpoint, mut events) = Endpoint::start(config).await?;
@@ -206,6 +210,11 @@ async fn hold_lease(
                 node_endpoint.send(create_request(true));
             }
             endpoint.send(create_request(false));
+        }
+        // Without the lease, a dial could take the connections of the process that holds it.
+        if let Some(links) = venue_links.as_mut().filter(|_| lease_state.borrow().held_until > Some(sent_at))
+        {
+            links.update_counts(&node_endpoint, &configuration);
         }
         while sent_at.elapsed() < interval {
             tokio::select! {

@@ -9,6 +9,7 @@ mod holder;
 mod probe;
 mod standby;
 mod table;
+mod venue_links;
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Requests to the settlement nodes on new connections, which leave the lease to its holder.
+//! Requests to other nodes on new connections, which leave the lease to its holder.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -10,30 +10,31 @@ use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
 };
-use vireo_crypto::{Secret, SigningKey};
+use vireo_crypto::{PublicKey, SigningKey};
 use vireo_protocol::{
     Configuration, Receipt,
-    limits::{SETTLEMENT_NODE_COUNT, SETTLEMENT_QUORUM},
+    limits::SETTLEMENT_NODE_COUNT,
     rpc::{LedgerRequest, LedgerResponse},
     wire::Envelope,
 };
 use vireo_transport::{Endpoint, EndpointConfig, TransportEvent};
 
-use super::{LeaseRequest, derive_token};
 use crate::NodeConfig;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl NodeConfig {
-    /// Returns how many settlement nodes answer on new connections within 2 s, up to a quorum.
-    pub async fn count_responding_settlement_nodes(&self, secret: &Secret) -> anyhow::Result<usize> {
-        let configuration = self.load_configuration()?;
-        let (endpoint, mut events) = self.start_probe(&configuration).await?;
-        for node in configuration.settlement_nodes {
-            endpoint.send(Envelope::new(node, &LeaseRequest::create_query(derive_token(secret, &node))));
-        }
+    /// Returns how many of `nodes` answer on new connections within 2 s, up to `max_count`.
+    pub async fn count_responding_nodes(
+        &self,
+        configuration: &Configuration,
+        nodes: &[PublicKey],
+        max_count: usize,
+    ) -> anyhow::Result<usize> {
+        let (endpoint, mut events) = self.start_probe(configuration).await?;
+        nodes.iter().for_each(|node| endpoint.dial_peer(*node));
         let (mut responding_nodes, deadline) = (HashSet::new(), Instant::now() + PROBE_TIMEOUT);
-        while responding_nodes.len() < SETTLEMENT_QUORUM
+        while responding_nodes.len() < max_count
             && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
         {
             if let TransportEvent::Message(envelope) = event {

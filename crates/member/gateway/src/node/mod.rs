@@ -29,7 +29,7 @@ pub use self::storage::create_storage_config;
 use self::{
     history_check::{StoredHistory, wait_for_discarded_history},
     members::MembersSource,
-    uplink::LedgerUplink,
+    uplink::GatewayUplink,
 };
 use crate::{front_end::FrontEnd, venue_lists::StandbyVenues};
 
@@ -175,7 +175,7 @@ impl<'a> Replica<'a> {
         let group =
             create_group_config(config, secret.clone(), *self.initial_configuration.get_network_id())?;
         let external_state = Some(Arc::new(StandbyVenues(self.venues_file.clone())) as _);
-        let uplink = Some(Arc::new(LedgerUplink { config: (*config).clone(), secret: secret.clone() }) as _);
+        let uplink = Some(Arc::new(GatewayUplink((*config).clone())) as _);
         Ok(StorageConfig {
             group: group.map(|group| GroupConfig { start_mode, external_state, uplink, ..group }),
             ..create_storage_config(&config.data_directory, config.auction_byte_budget)

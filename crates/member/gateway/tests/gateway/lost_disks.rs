@@ -437,6 +437,16 @@ fn trade_no_finally_cancelled_order_in_a_replaced_process_whose_header_precedes_
 
 #[test]
 fn continue_the_orders_of_a_long_halt_in_which_ten_nodes_have_lost_their_disks() {
+    check_orders_across_recovery(60_000);
+}
+
+#[test]
+fn continue_the_orders_with_a_lifetime_of_an_hour_after_a_recovery_of_ten_minutes() {
+    assert_eq!(create_long_order("a").lifetime_ms, Some(3_600_000));
+    check_orders_across_recovery(600_000);
+}
+
+fn check_orders_across_recovery(halt_ms: u64) {
     let mut fixture = Fixture::new_funded(24);
     fixture.set_venues_paused(true);
     fixture.submit_order(&create_long_order("before")).unwrap();
@@ -445,9 +455,9 @@ fn continue_the_orders_of_a_long_halt_in_which_ten_nodes_have_lost_their_disks()
     fixture.simulation.set_message_filter(|_, envelope| envelope.channel != Channel::Register);
     let nodes = fixture.network.configuration.settlement_nodes;
     nodes[..10].iter().for_each(|node| fixture.simulation.restart_node(*node));
-    fixture.run_for(30_000);
+    fixture.run_for(halt_ms / 2);
     fixture.submit_order(&create_long_order("during")).unwrap();
-    fixture.run_for(30_000);
+    fixture.run_for(halt_ms / 2);
 
     // The gateway reaches the new nodes later than the ledger resumes.
     fixture.committee.set_halted(false);
