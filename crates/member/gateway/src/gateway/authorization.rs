@@ -89,6 +89,20 @@ fn describe_change(call: &Call) -> Option<AuditAction> {
 }
 
 impl GatewayCore {
+    /// Returns the account for which `call` acts, unless it is refused.
+    pub(super) fn find_authorized_account(&self, caller: Caller, call: &Call) -> Option<AccountIndex> {
+        let named_actor = match call {
+            Call::Dated(dated) => return self.find_authorized_account(caller, &dated.call),
+            Call::ForUser(user_call) => Some(&user_call.actor),
+            _ => None,
+        };
+        Some(
+            authorize_call(&self.context.accounts, &caller.key, named_actor, call.get_inner_call())
+                .ok()?
+                .account,
+        )
+    }
+
     pub(super) fn authorize_and_execute(&mut self, caller: Caller, call: Call) -> CallResult {
         let (now, log_clock) = ((self.arrival_clock)(self.context.now_ms), self.context.log_clock);
         let now_us = log_clock.convert_time_us(now.time_us);

@@ -16,7 +16,7 @@ impl GatewayCore {
         self.context.is_takeover && self.context.complete.is_none() && self.context.now_ms < HOLD_TIMEOUT_MS
     }
 
-    pub(super) fn handle_call(&mut self, caller: Caller, call: Call) {
+    pub(super) fn execute_or_hold_call(&mut self, caller: Caller, call: Call) {
         // A held setting could replace the value of a later call.
         let can_hold = self.is_holding_calls()
             && self.early_calls.len() < MAX_EARLY_CALLS

@@ -7,6 +7,7 @@ mod control_order;
 mod early_calls;
 mod ledger_updates;
 mod request_history;
+mod scans;
 mod update_queue;
 mod waiting_orders;
 
@@ -31,7 +32,7 @@ use vireo_runtime::{
 use vireo_wallet::Allocation;
 
 pub(crate) use self::request_history::{LogClock, RequestHistory, RequestRecord};
-use self::update_queue::UpdateQueue;
+use self::{scans::ScanQueue, update_queue::UpdateQueue};
 use crate::{
     accounts::{Accounts, Holder},
     api::{Arrival, Call, EventKind, Failure, MembersFile, Reply},
@@ -70,6 +71,7 @@ pub struct GatewayCore {
     ledger_updates: UpdateQueue,
     event_cache: EventCache,
     early_calls: Vec<(Caller, Call)>,
+    scans: ScanQueue,
     ledger_clock: Option<LedgerClock>,
     /// Reads the clock of [`Arrival`], given the current `now_ms`.
     arrival_clock: fn(u64) -> Arrival,
@@ -149,6 +151,7 @@ impl GatewayCore {
             ledger_updates: UpdateQueue::new(restored.updates),
             event_cache,
             early_calls: Vec::new(),
+            scans: ScanQueue::default(),
             ledger_clock: None,
             arrival_clock: |now_ms| Arrival { clock_id: 0, time_us: Arrival::ORIGIN_US + now_ms * 1_000 },
             is_lease_missing: false,
@@ -181,6 +184,11 @@ impl GatewayCore {
     /// Replaces [`crate::api::MIN_SNAPSHOT_INTERVAL`], and scales the intervals of large wallets with it.
     pub fn set_min_snapshot_interval(&mut self, event_count: u64) {
         self.context.min_snapshot_interval = event_count;
+    }
+
+    /// Replaces the clock that dates calls and times scans. It gets the current `now_ms`, and must not go back.
+    pub fn set_arrival_clock(&mut self, arrival_clock: fn(u64) -> Arrival) {
+        self.arrival_clock = arrival_clock;
     }
 
     /// Replaces the default number of rows that move from memory to the table together.
@@ -477,6 +485,7 @@ impl GatewayCore {
         self.advance_copies();
         self.apply_ledger_updates();
         self.release_early_calls();
+        self.run_due_scans();
         self.context.expire_announcements();
         self.event_cache.advance(self.context.now_ms, &self.context.log);
         self.dealers.prepare_round(&mut self.context);
@@ -577,6 +586,7 @@ impl Core for GatewayCore {
             self.watcher.get_next_deadline_ms(),
             self.event_cache.get_next_deadline_ms(),
             self.get_early_call_deadline_ms(),
+            self.scans.get_next_deadline_ms(),
         ];
         deadlines_ms.into_iter().flatten().min()
     }

@@ -42,6 +42,7 @@ mod repeated_requests;
 mod request_order;
 mod restarts;
 mod rule_adoption;
+mod scans;
 mod second_starts;
 mod shares;
 mod spoiled_attempts;
