@@ -194,6 +194,12 @@ impl Acceptor {
     }
 
     pub fn handle_input(&mut self, time: Time, input: Input) {
+        self.handle_delayed_input(time, input, 0);
+    }
+
+    /// `input` has reached the host `age_ms` before `time`.
+    pub fn handle_delayed_input(&mut self, time: Time, input: Input, age_ms: u64) {
+        self.context.input_age_ms = age_ms;
         if self.context.log.is_entry_full() {
             self.early_effects = self.advance(time);
         }

@@ -78,6 +78,8 @@ pub(crate) enum Purpose {
 
 pub(crate) struct Context {
     pub time: Time,
+    /// How long before `time` the latest input reached the host.
+    pub input_age_ms: u64,
     /// How far `time.utc` trails the time of the ledger's headers.
     pub clock_lag_ms: u64,
     /// The monotonic time of the first [`crate::Acceptor::advance`].
@@ -105,6 +107,7 @@ impl Context {
     pub fn new(network_id: NetworkId, market: Arc<Market>, log: LogWriter) -> Self {
         Self {
             time: Time::default(),
+            input_age_ms: 0,
             clock_lag_ms: 0,
             started_ms: None,
             prior_uptime_ms: 0,

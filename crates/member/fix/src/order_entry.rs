@@ -38,7 +38,8 @@ pub(crate) fn decode_order(
     message: &Message,
 ) -> Result<NewOrder, TermsError> {
     let order_id = message.get_identifier(tag::CL_ORD_ID)?.to_owned();
-    let now_ms = context.get_market_time().0;
+    // A kill switch also stops the orders that were waiting to be read.
+    let received_ms = context.get_market_time().0.saturating_sub(context.input_age_ms);
     let is_quoted =
         message.find_text(tag::ORD_TYPE)? == Some("D") || message.find_text(tag::QUOTE_ID)?.is_some();
     check_value(message, tag::ORD_TYPE, if is_quoted { &["2", "D"] } else { &["1", "2"] })?;
@@ -51,10 +52,10 @@ pub(crate) fn decode_order(
         _ => message.find_timestamp(tag::EXPIRE_TIME)?,
     };
     let is_stale =
-        is_stale(context, logon_times, message)? || expiry.is_some_and(|expiry| expiry.0 <= now_ms);
+        is_stale(context, logon_times, message)? || expiry.is_some_and(|expiry| expiry.0 <= received_ms);
     // A stale order cannot trade, and is only compared with its original.
     let trade_date =
-        context.market.get_trade_date(if is_stale { get_first_time(message)?.0 } else { now_ms });
+        context.market.get_trade_date(if is_stale { get_first_time(message)?.0 } else { received_ms });
     if !is_stale {
         check_value(message, tag::TRADE_DATE, &[&format_date(trade_date).to_string()])?;
     }
@@ -97,12 +98,12 @@ pub(crate) fn decode_order(
         mode,
         path_count: 1,
         settlement_date,
-        lifetime_ms: expiry.filter(|_| !is_stale).map(|expiry| expiry.0 - now_ms),
-        received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { now_ms }),
+        lifetime_ms: expiry.filter(|_| !is_stale).map(|expiry| expiry.0 - received_ms),
+        received_unix_ms: Some(if is_stale { STALE_RECEIPT_TIME_MS } else { received_ms }),
         currency_values,
     };
     if !is_stale && let Some(tag) = find_trade_date_tag(message, mode.is_netted()) {
-        limit_to_trade_date(&context.market, now_ms, tag, &mut order)?;
+        limit_to_trade_date(&context.market, received_ms, tag, &mut order)?;
     }
     if is_quoted { apply_quote_id(context, order, message.get_identifier(tag::QUOTE_ID)?) } else { Ok(order) }
 }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, pin::pin, sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    sync::mpsc,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::{unconstrained, yield_now},
     time::{Instant, sleep_until},
 };
@@ -27,6 +27,20 @@ const MAX_QUEUED_INPUTS: usize = 1024;
 /// Few enough that their reports delay an order by less than a sync does.
 const MAX_EVENTS_PER_BURST: usize = 32;
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A socket is not read while this much of its input waits, which bounds the time by which it delays the others.
+const MAX_QUEUED_BYTES_PER_CONNECTION: usize = 4 * READ_BUFFER_BYTES;
+
+struct QueuedInput {
+    input: Input,
+    /// For received bytes: when they reached the host, and their part of [`MAX_QUEUED_BYTES_PER_CONNECTION`].
+    receipt: Option<(Instant, OwnedSemaphorePermit)>,
+}
+
+impl From<Input> for QueuedInput {
+    fn from(input: Input) -> Self {
+        Self { input, receipt: None }
+    }
+}
 
 /// Serves FIX on `front_end` until its session ends.
 pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
@@ -105,8 +119,11 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
                 driver.start_connection(last_id, connection);
             }
             _ = input_receiver.recv_many(&mut inputs, MAX_QUEUED_INPUTS) => {
-                let time = update_acceptor(&mut acceptor);
-                inputs.drain(..).for_each(|input| acceptor.handle_input(time, input));
+                let (now, time) = (Instant::now(), update_acceptor(&mut acceptor));
+                for QueuedInput { input, receipt } in inputs.drain(..) {
+                    let age = receipt.map_or(Duration::ZERO, |(arrival_time, _permit)| now - arrival_time);
+                    acceptor.handle_delayed_input(time, input, age.as_millis() as u64);
+                }
             }
             // A revocation also ends a silent session.
             result = directory_changes.changed() => {
@@ -124,7 +141,7 @@ pub async fn serve(front_end: FrontEnd) -> anyhow::Result<()> {
 async fn forward_calls(
     client: GatewayClient,
     mut calls: mpsc::UnboundedReceiver<(u64, Call)>,
-    input_sender: mpsc::Sender<Input>,
+    input_sender: mpsc::Sender<QueuedInput>,
 ) {
     let (client, input_sender, mut exchanges) = (&client, &input_sender, FuturesUnordered::new());
     loop {
@@ -132,7 +149,7 @@ async fn forward_calls(
             Some((call_id, call)) = calls.recv() => exchanges.push(async move {
                 // A cooperative yield before the call is queued would let a later one overtake it.
                 let reply = unconstrained(client.send_call(call)).await;
-                drop(input_sender.send(Input::Reply(call_id, reply)).await);
+                drop(input_sender.send(Input::Reply(call_id, reply).into()).await);
             }),
             Some(()) = exchanges.next() => {}
             else => return,
@@ -142,7 +159,7 @@ async fn forward_calls(
 
 struct Driver {
     call_sender: mpsc::UnboundedSender<(u64, Call)>,
-    input_sender: mpsc::Sender<Input>,
+    input_sender: mpsc::Sender<QueuedInput>,
     budget: ByteBudget,
     writers: HashMap<ConnectionId, Writer>,
 }
@@ -194,7 +211,7 @@ impl Driver {
             if let Err(error) = transfer_bytes(id, connection, output, &input_sender).await {
                 tracing::debug!(%error, "a FIX connection has failed");
             }
-            drop(input_sender.send(Input::Disconnected(id)).await);
+            drop(input_sender.send(Input::Disconnected(id).into()).await);
         });
     }
 }
@@ -204,28 +221,39 @@ async fn transfer_bytes(
     id: ConnectionId,
     connection: Connection,
     mut output: mpsc::UnboundedReceiver<Output>,
-    input_sender: &mpsc::Sender<Input>,
+    input_sender: &mpsc::Sender<QueuedInput>,
 ) -> io::Result<()> {
+    let (monitor, capacity) =
+        (connection.create_input_monitor(), Arc::new(Semaphore::new(MAX_QUEUED_BYTES_PER_CONNECTION)));
     let (mut reader, mut writer) = tokio::io::split(connection.stream);
     let read_input = async {
         let mut buffer = vec![0; READ_BUFFER_BYTES];
         // TLS reports an end of input without its closing message as an error.
         while let Ok(byte_count @ 1..) = reader.read(&mut buffer).await {
-            drop(input_sender.send(Input::Received(id, buffer[..byte_count].to_vec())).await);
+            let permit = capacity
+                .clone()
+                .acquire_many_owned(byte_count as u32)
+                .await
+                .expect("nothing closes the semaphore");
+            let (input, arrival_time) =
+                (Input::Received(id, buffer[..byte_count].to_vec()), monitor.get_arrival_time());
+            drop(
+                input_sender.send(QueuedInput { input, receipt: Some((arrival_time.into(), permit)) }).await,
+            );
         }
-        drop(input_sender.send(Input::Disconnected(id)).await);
+        drop(input_sender.send(Input::Disconnected(id).into()).await);
         std::future::pending().await
     };
     let write_output = async {
         while let Some((bytes, _reservation)) = output.recv().await {
             writer.write_all(&bytes).await?;
             writer.flush().await?;
-            drop(input_sender.send(Input::Written(id, bytes.len())).await);
+            drop(input_sender.send(Input::Written(id, bytes.len()).into()).await);
         }
         writer.shutdown().await
     };
     tokio::select! {
-        result = read_input => result,
+        result = monitor.run_with_read_ahead(read_input) => result,
         result = write_output => result,
     }
 }

@@ -40,6 +40,24 @@ fn refuse_a_stale_order_unless_it_repeats_a_known_one() {
     fixture.expect_messages(&client, &["150=0|11=B"]);
 }
 
+/// The gateway compares `received_unix_ms` with the end of the kill switch.
+#[test]
+fn date_an_order_by_its_arrival_at_the_host() {
+    let mut fixture = Fixture::new();
+    let client = fixture.start_session(CLIENT);
+    let order = format!("{BOND_ORDER}|11=A1|59=6|126={}", offset_time(&fixture, 20_000));
+    let frame = create_frame(&fixture.add_header(&client, client.next_sequence, &order));
+    let arrival_unix_ms = fixture.time.utc.0;
+    fixture.advance_time(800);
+
+    fixture.acceptor.handle_delayed_input(fixture.time, Input::Received(client.connection, frame), 800);
+    fixture.deliver_inputs([]);
+
+    fixture.expect_messages(&client, &["150=0|11=A1"]);
+    let (order, _) = &fixture.gateway.orders[&(parse_member(CLIENT), "A1".to_owned())];
+    assert_eq!((order.received_unix_ms, order.lifetime_ms), (Some(arrival_unix_ms), Some(20_000)));
+}
+
 #[test]
 fn never_trade_a_failed_order_that_the_engine_resends_to_an_empty_disk() {
     let mut fixture = Fixture::new();

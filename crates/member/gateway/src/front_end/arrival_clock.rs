@@ -46,6 +46,11 @@ pub(super) fn get_clock_id() -> u64 {
     ORIGIN.0
 }
 
+/// Converts a time of this process's clock. One from before that clock's start becomes the start.
+pub(super) fn convert_to_instant(time_us: u64) -> Instant {
+    ORIGIN.1 + Duration::from_micros(time_us.saturating_sub(Arrival::ORIGIN_US))
+}
+
 /// Never decreases within a process.
 pub(crate) fn read_arrival_clock() -> Arrival {
     Arrival { clock_id: ORIGIN.0, time_us: Arrival::ORIGIN_US + ORIGIN.1.elapsed().as_micros() as u64 }

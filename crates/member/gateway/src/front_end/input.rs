@@ -7,7 +7,7 @@ use std::{
     pin::pin,
     sync::Arc,
     task::{Context, Poll, ready},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::arrival_clock::{get_clock_id, read_dated_bytes};
+use super::arrival_clock::{convert_to_instant, get_clock_id, read_dated_bytes};
 use crate::api::Arrival;
 
 /// Further input stays in the kernel, where later bytes can give it their time.
@@ -55,6 +55,11 @@ impl InputMonitor {
     /// Returns the arrival of the bytes that were last delivered. It never decreases.
     pub fn get_arrival(&self) -> Arrival {
         Arrival { clock_id: get_clock_id(), time_us: self.queue.lock().arrival_us }
+    }
+
+    /// Returns the instant of [`Self::get_arrival`].
+    pub fn get_arrival_time(&self) -> Instant {
+        convert_to_instant(self.queue.lock().arrival_us)
     }
 
     /// Returns the output of `future`, or `None` after `duration` or once the peer has closed its sending side.
