@@ -7,7 +7,7 @@
 **Fix.** The holds apply, and the call fails as a conflict while a held obligation is in such a settlement. For 13 s after a start, each open set of a counterparty counts as one.
 Refusing the whole call would have let a stream of settlements delay a hold on a counterparty.
 
-A second model tester showed that a successor which had not caught up, as in a halt, still confirmed the hold: its book lacked the sets. The log therefore has each settlement's obligations
+A test of the core showed that a successor which had not caught up, as in a halt, still confirmed the hold if its cache of events lacked the sets. The log therefore has each settlement's obligations
 before its submission, until it ends. Refusing every hold before the catch-up would have undone [that fix](bug-no-hold-after-takeover.md).
 
 **Cost.** A caller must repeat such a request. A settlement waits for one commit, and logs 64 bytes for each obligation.
