@@ -259,3 +259,20 @@ fn pass_a_coupon_on_if_the_seller_learns_of_the_record_time_after_its_delivery()
         [11 * MILLION + cash, 10 * COUPON_PER_MILLION, 2 * MILLION - cash + 11 * COUPON_PER_MILLION];
     assert_eq!(read_cash(&mut fixture), expected);
 }
+
+#[test]
+#[should_panic(expected = "the buyer lacks the coupon that it has paid for")]
+fn pay_the_buyer_the_coupon_of_a_late_trade_whose_seller_then_stops_its_gateway() {
+    let mut fixture = create_fixture(9);
+    let cash = settle_late_sale(&mut fixture);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+
+    announce_coupon(&mut fixture);
+    roll_to_coupon_date(&mut fixture);
+    fixture.run_for(TWO_PASSES_MS);
+
+    let own_cash = 2 * MILLION - cash + 10 * COUPON_PER_MILLION;
+    let buyer_cash = fixture.get_balance(DEALER, "USD")[0];
+    assert!(buyer_cash >= own_cash, "the issuer has not paid");
+    assert_eq!(buyer_cash, own_cash + COUPON_PER_MILLION, "the buyer lacks the coupon that it has paid for");
+}
