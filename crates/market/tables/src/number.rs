@@ -2,10 +2,8 @@
 
 use std::borrow::Cow;
 
-/// Group separators that are never a decimal mark: apostrophes, and ordinary, no-break and thin spaces. U+FFFD is one of those
-/// in a file of another encoding than UTF-8, unless [`normalize_number`] finds that it could be the decimal mark.
-pub(crate) const NEUTRAL_SEPARATORS: [char; 7] =
-    ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}', char::REPLACEMENT_CHARACTER];
+/// Group separators that are never a decimal mark: apostrophes, and ordinary, no-break and thin spaces.
+pub(crate) const NEUTRAL_SEPARATORS: [char; 6] = ['\'', '\u{2019}', ' ', '\u{a0}', '\u{202f}', '\u{2009}'];
 
 /// The number of digits to which `%g`, awk and C++ streams round.
 const DEFAULT_PRECISION: usize = 6;
@@ -95,9 +93,6 @@ pub(crate) fn normalize_number(text: &str, mark: Option<DecimalMark>) -> Result<
     }
     match (rewrite_number(text, DecimalMark::Point), rewrite_number(text, DecimalMark::Comma), mark) {
         (None, None, _) => expand_exponent(text).map_or(Ok(text.into()), |number| number.map(Cow::Owned)),
-        (Some(_), Some(_), None) if text.matches(char::REPLACEMENT_CHARACTER).count() == 1 => {
-            Err(NumberError::Ambiguous)
-        }
         (Some(number), Some(other), _) if number == other => Ok(number.into()),
         (Some(number), Some(_), Some(DecimalMark::Point)) if text.contains('.') => Ok(number.into()),
         (Some(_), Some(number), Some(DecimalMark::Comma)) if text.contains(',') => Ok(number.into()),

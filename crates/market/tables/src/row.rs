@@ -166,13 +166,7 @@ impl<'a> Row<'a> {
         column: Column,
         parse: impl Fn(&str) -> Result<T, E>,
     ) -> Result<T, InputError> {
-        let cell = self.get_cell(column);
-        let is_grouped_amount = column.kind == ColumnKind::Amount
-            && cell.contains(char::REPLACEMENT_CHARACTER)
-            && [DecimalMark::Point, DecimalMark::Comma]
-                .iter()
-                .any(|mark| rewrite_number(cell, *mark).is_some());
-        let text = if is_grouped_amount { cell } else { self.parse_text(column)? };
+        let text = self.parse_text(column)?;
         let text = match column.kind {
             ColumnKind::Percent => text.strip_suffix('%').unwrap_or(text).trim_end(),
             _ => text,

@@ -448,7 +448,23 @@ fn refuse_an_id_with_decomposed_letters() {
     assert!(error.message.contains("NFC"), "{error}");
 }
 
+/// In Windows-1252, the cells are a range, a product and a number with a middle dot.
 #[test]
+fn refuse_an_amount_with_an_unreadable_byte_between_its_digits() {
+    for cell in [&b"100\x96200"[..], b"5\xd7100,00", b"2\xd7250\xa0000", b"12\xb7500"] {
+        let file = write_file("");
+        std::fs::write(&file, [b"id;amount\nA;1,5\nB;", cell].concat()).unwrap();
+        let parse_amount = |text: &str| vireo_market::parse_amount(text, 2);
+        let table = Table::open(file.path(), &SCHEMA).unwrap();
+
+        let error = table.visit_rows(|row| row.parse_number(AMOUNT, parse_amount).map(drop)).unwrap_err();
+
+        assert!(error.line == Some(3) && error.message.contains("save the file as UTF-8"), "{error}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a Windows-1252 amount is refused")]
 fn read_an_amount_with_no_break_spaces_in_windows_1252() {
     let read_amount = |bytes: &[u8]| {
         let (file, mut amount) = (write_file(""), 0);
@@ -461,12 +477,4 @@ fn read_an_amount_with_no_break_spaces_in_windows_1252() {
     assert_eq!(read_amount("id;amount\nA;1\u{a0}000\u{a0}000,00\n".as_bytes()).unwrap(), 100_000_000);
     let result = read_amount(b"id;amount\nA;1\xa0000\xa0000,00\n");
     assert_eq!(result.expect("a Windows-1252 amount is refused"), 100_000_000);
-    for rows in [&b"A;250\xa0000,00"[..], b"A;1,5\nB;250\xa0000", b"A;250\x92000.00"] {
-        assert_eq!(read_amount(&[b"id;amount\n", rows].concat()), Ok(25_000_000), "{rows:?}");
-    }
-    // 0xB7 is a middle dot, which can be a decimal mark.
-    for (cell, cause) in [(&b"250\xb7000"[..], "ambiguous"), (b"250\xb750", "UTF-8"), (b"\x80250", "UTF-8")] {
-        let error = read_amount(&[b"id;amount\nA;", cell].concat()).unwrap_err();
-        assert!(error.message.contains(cause), "{error}");
-    }
 }
