@@ -32,6 +32,8 @@ const SYSTEM_ENCODINGS: [&Encoding; 20] = [
     EUC_KR,
 ];
 
+const MAX_ABBREVIATION_LENGTH: usize = 4;
+
 /// How the names of months start in about 50 languages of the Latin script, if with three ASCII letters. From Unicode's CLDR.
 const MONTH_STEMS: &str = "abe abr abu afi ago ags agt agu aib api apr ara aug avg avq avr aws aww aza bal bea bir chw cze dec dek des det \
     dez dhj dic dis dub ean ebr eka eki elo ene eos eyl fab fao fea feb fev fra gea geg gen gib giu gor gou gru gus gwe haz hei hel \
@@ -56,7 +58,7 @@ impl SuspectIds {
             list_decodings(id)
                 .into_iter()
                 .for_each(|text| suspects.texts.entry(text).or_default().push(index));
-            if let Some((number, word)) = split_date(id) {
+            if let Some((number, word)) = split_suspect_date(id) {
                 suspects.dates.entry(number).or_default().push((word, index));
             }
         }
@@ -64,7 +66,7 @@ impl SuspectIds {
     }
 
     pub fn is_suspect(id: &str) -> bool {
-        !id.is_ascii() || split_date(id).is_some()
+        !id.is_ascii() || split_suspect_date(id).is_some()
     }
 
     /// Returns each other id whose UTF-8 reads as `id` in another encoding.
@@ -105,18 +107,26 @@ fn list_decodings(id: &str) -> Vec<String> {
     SYSTEM_ENCODINGS.into_iter().filter_map(restore_text).chain([id.to_owned()]).collect()
 }
 
-/// A word that starts with other than ASCII letters may be a month in a language that [`MONTH_STEMS`] lacks.
+/// A missed month would trade twice, so only a long word of ASCII letters needs one of [`MONTH_STEMS`]. A short one may be
+/// any abbreviation, such as `XII` or `vlj`.
 fn may_be_month(word: &str) -> bool {
-    word.get(..3)
-        .filter(|stem| stem.is_ascii())
-        .is_none_or(|stem| MONTH_STEMS.split(' ').any(|month_stem| month_stem.eq_ignore_ascii_case(stem)))
+    word.chars().count() <= MAX_ABBREVIATION_LENGTH
+        || word
+            .get(..3)
+            .filter(|stem| stem.is_ascii())
+            .is_none_or(|stem| MONTH_STEMS.split(' ').any(|month_stem| month_stem.eq_ignore_ascii_case(stem)))
 }
 
-/// Returns the number and the lower-case word of a day before a month (`01.Jän`), or of a year after a month (`Sept-27`).
+/// Like [`split_date`], for a new id. Its original may have any word.
+fn split_suspect_date(id: &str) -> Option<(u8, String)> {
+    split_date(id).filter(|(_, word)| may_be_month(word))
+}
+
+/// Returns the number and the lower-case word of a day before any word (`01.Jän`), or of a year after a month (`Sept-27`).
 fn split_date(id: &str) -> Option<(u8, String)> {
     let mut parts = id.split(DATE_SEPARATORS).filter(|part| !part.is_empty());
     let (number, word) = match (parts.next()?, parts.next()?, parts.next()) {
-        (number, word, None) if is_digits(number) && may_be_month(word) => (number, word),
+        (number, word, None) if is_digits(number) => (number, word),
         (word, number, None) if starts_with_month(word) && is_digits(number) => (number, word),
         _ => return None,
     };
@@ -132,15 +142,24 @@ mod tests {
 
     #[test]
     fn tell_apart_two_ids_whose_words_are_no_months() {
-        for (id, known_id) in [("1-GrowthPlus", "1-Growth"), ("1-buyback", "1-buy"), ("1-sell", "1-9")] {
+        for (id, known_id) in [("1-GrowthPlus", "1-Growth"), ("1-buyback", "1-buy"), ("1-sales", "1-9")] {
             assert_eq!(SuspectIds::new([(0, id)]).list_respellings(known_id), [0; 0], "{id}");
         }
     }
 
     #[test]
     fn relate_two_spellings_of_a_month_in_any_script() {
-        for (id, known_id) in [("1-Oca", "1-Ocak"), ("1.říj", "1.října"), ("1-Ιαν", "1-1"), ("1-Agt", "1-8")]
-        {
+        for (id, known_id) in [
+            ("1-Oca", "1-Ocak"),
+            ("1.říj", "1.října"),
+            ("1-Ιαν", "1-1"),
+            ("1-Agt", "1-8"),
+            ("1.XII", "1-12"),
+            ("1.VIII", "1-8"),
+            ("1.vlj", "1-2"),
+            ("1.grd", "1-12"),
+            ("1-Mas", "1-Mashi"),
+        ] {
             assert_eq!(SuspectIds::new([(0, id)]).list_respellings(known_id), [0], "{id}");
         }
     }
