@@ -141,6 +141,10 @@ async fn publish_prices(arguments: PublishArguments) -> Result<()> {
     }
     // No later publication can have an earlier time, so this host's clock never dates one.
     let start_unix_ms = network.read_reported_changes().await?;
+    anyhow::ensure!(
+        start_unix_ms > 0,
+        "no settlement node has reported a block, whose time would date the prices; check `vireo network status`"
+    );
     let price_table = arguments.prices.map(|path| open_price_table(&path, options)).transpose()?;
     let currency_table = arguments.currencies.map(|path| open_currency_table(&path, options)).transpose()?;
     let tables = price_table.iter().chain(&currency_table);

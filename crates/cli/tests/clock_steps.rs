@@ -229,6 +229,14 @@ fn date_prices_by_the_ledger_although_the_publishers_clock_is_a_year_ahead() {
     (10..16).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
 
     check_publication_time(&network);
+
+    (0..10).for_each(|index| network.network.kill_node(&format!("settlement-{index}")).unwrap());
+
+    network.directory.check_error(
+        "market publish-prices --prices prices.csv",
+        1,
+        "no settlement node has reported",
+    );
 }
 
 /// Publishes a price from a host whose clock is a year ahead.
