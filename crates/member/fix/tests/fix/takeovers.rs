@@ -6,6 +6,7 @@ use vireo_prover::testing::FX_ID;
 
 use crate::{
     fixture::*,
+    orders::acknowledge_unsubmitted_order,
     quotes::{REQUEST_ID, emit_request, emit_state},
 };
 
@@ -63,6 +64,27 @@ fn start_a_logged_and_unacknowledged_order_only_if_no_restart_precedes_the_takeo
             &["35=A", if is_restarted { "150=4|11=A1|58=expired" } else { "150=0|11=A1" }],
         );
     }
+}
+
+/// Returns the state of an acknowledged order that only the acceptor has stored, after a takeover with a clock `lead_ms` ahead.
+fn resume_order_after_takeover(lead_ms: u64) -> OrderState {
+    let mut fixture = Fixture::new();
+    let mut client = fixture.start_session(CLIENT);
+    acknowledge_unsubmitted_order(&mut fixture, &mut client);
+    fixture.time.utc.0 += lead_ms;
+    fixture.start_takeover(600);
+    fixture.run_until_idle();
+    fixture.gateway.get_status("A1").state.clone()
+}
+
+#[test]
+#[should_panic(expected = "the order is Failed { failure: Expired")]
+fn start_an_acknowledged_order_after_a_takeover_by_a_replica_whose_clock_is_ahead() {
+    assert_eq!(resume_order_after_takeover(0), OrderState::Open);
+
+    let state = resume_order_after_takeover(15_000);
+
+    assert_eq!(state, OrderState::Open, "the order is {state:?}");
 }
 
 #[test]

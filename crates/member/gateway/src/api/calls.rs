@@ -400,6 +400,12 @@ pub enum Call {
         member: MemberId,
         order_id: String,
     },
+    /// See [`super::GatewayClient::is_notice_pending`].
+    CheckNotice {
+        member: MemberId,
+        trade_digest: Digest,
+        height: u64,
+    },
 }
 
 impl_redacted_debug!(Call);
@@ -505,6 +511,9 @@ pub enum Reply {
     AuditEntries(super::AuditPage),
     ScopesChecked,
     ArrivalTime(super::Arrival),
+    NoticeChecked {
+        is_pending: bool,
+    },
 }
 
 /// At most [`MAX_CALLS_PER_MESSAGE`] calls, each with an id. A caller counts its ids up from a random start,

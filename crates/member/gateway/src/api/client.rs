@@ -342,6 +342,17 @@ impl GatewayClient {
         call!(self, Call::GetVenue { venue, min_height }, Reply::Venue(report) => report)
     }
 
+    /// Returns whether the auction archive can still gain the notice of a client's trade in the block at `height`.
+    /// After `false`, a search of the archive is conclusive.
+    pub async fn is_notice_pending(
+        &self,
+        member: MemberId,
+        trade_digest: Digest,
+        height: u64,
+    ) -> Result<bool, ApiError> {
+        call!(self, Call::CheckNotice { member, trade_digest, height }, Reply::NoticeChecked { is_pending } => is_pending)
+    }
+
     /// Returns the Unix time and the ledger time of the certified block at `height`.
     pub async fn get_block_times_ms(&self, height: u64) -> Result<(u64, u64), ApiError> {
         call!(self, Call::GetBlockTime { height }, Reply::BlockTime { wall_time_ms, ledger_time_ms } => (wall_time_ms, ledger_time_ms))

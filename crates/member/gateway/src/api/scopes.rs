@@ -130,6 +130,7 @@ impl Call {
             | Self::GetFunding { member, .. }
             | Self::GetSnapshotChunk { member, .. }
             | Self::ListTradeUpdates { member, .. }
+            | Self::CheckNotice { member, .. }
             | Self::ListReceipts { member, .. } => Requirement::User(member, Scope::Read.into()),
             Self::SubmitOrder { member, .. }
             | Self::SubmitCancelledOrder { member, .. }

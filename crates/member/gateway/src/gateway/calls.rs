@@ -307,6 +307,9 @@ impl GatewayCore {
             Call::GetSnapshotChunk { max_height, index, .. } => {
                 get_snapshot_chunk(context, account, max_height, index)
             }
+            Call::CheckNotice { trade_digest, height, .. } => Ok(Some(Reply::NoticeChecked {
+                is_pending: watcher.missing_notices.is_notice_pending(context, &trade_digest, height),
+            })),
             Call::GetBlockTime { height } => reads.read_block_time(context, caller, height),
             Call::ListOpenOrders { after_nullifier, .. } => {
                 orders.list_open_orders(context, caller, account, after_nullifier)

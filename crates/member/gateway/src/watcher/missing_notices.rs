@@ -100,6 +100,15 @@ impl MissingNotices {
         self.recent_trades.extend(context.auctions.directory.is_some().then_some((context.now_ms, trade)));
     }
 
+    /// Returns whether the notice of a trade in the block at `height` is yet to be fetched, or may be unwritten.
+    pub fn is_notice_pending(&self, context: &Context, trade_digest: &Digest, height: u64) -> bool {
+        context.complete.is_none_or(|complete| complete.height < height)
+            || self.trades.contains_key(trade_digest)
+            || (self.recent_trades.iter().rev())
+                .take_while(|(time_ms, _)| context.now_ms < time_ms + UNSYNCED_DURATION_MS)
+                .any(|(_, (digest, ..))| digest == trade_digest)
+    }
+
     /// Returns the trades whose notices a power loss could leave missing. No restart reads those before a checkpoint again.
     pub fn list_unsynced_trades(&self) -> Vec<UnsyncedTrade> {
         let missing_trades = (self.trades.iter())

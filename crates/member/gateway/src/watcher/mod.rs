@@ -149,7 +149,9 @@ struct TrialBatch {
     claims: Vec<Nullifier>,
     expiry_ms: u64,
     /// That of the bond account at the submission. Each challenge that applies adds an event.
-    event_count: u64,
+    ///
+    /// `None` if every claim is a hosted client's final trade, so that no challenge can apply.
+    event_count: Option<u64>,
 }
 
 fn submit_challenges(context: &mut Context, claims: Vec<Nullifier>) -> Digest {
@@ -418,7 +420,14 @@ impl Watcher {
             submit_challenges(context, claims)
         } else {
             let expiry_ms = context.estimate_ledger_time_ms() + TRIAL_LIFETIME_MS;
-            let event_count = context.accounts[BOND_ACCOUNT].get_wallet().get_event_count();
+            let is_final = |claim| {
+                context
+                    .history
+                    .get_finished(claim)
+                    .is_some_and(|finished| finished.outcome.get_sequences().is_some())
+            };
+            let event_count = (!claims.iter().all(is_final))
+                .then(|| context.accounts[BOND_ACCOUNT].get_wallet().get_event_count());
             context.ledger.require_bond_events(expiry_ms);
             let digest = submit_batch(context, claims.clone(), expiry_ms);
             self.trial_batches.entry(digest).or_insert(TrialBatch { claims, expiry_ms, event_count });
@@ -434,7 +443,7 @@ impl Watcher {
         let expired: Vec<_> =
             self.trial_batches.extract_if(.., |_, batch| batch.expiry_ms <= ledger_time_ms).collect();
         for (digest, batch) in expired {
-            let error = if batch.event_count == event_count {
+            let error = if batch.event_count.is_none_or(|count| count == event_count) {
                 let message = "the challenges have expired without effect: none of the claims is pending, the \
                                gateway lacks the bond, or the ledger was busy or unreachable";
                 ApiError::new(ErrorCode::NotFound, message)

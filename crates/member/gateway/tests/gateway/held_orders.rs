@@ -436,3 +436,24 @@ fn follow_a_step_back_of_all_clocks_after_a_start_in_a_halt() {
 
     fixture.wait_for_settlement("a", DEALERS[1]);
 }
+
+/// Makes the FIX acceptor's calls for an order whose record takes `sync_ms` to sync, and returns the order's end.
+fn submit_checked_order(sync_ms: u64) -> OrderState {
+    let mut fixture = Fixture::new_funded(1);
+    let order = NewOrder { lifetime_ms: None, ..receive_order(&fixture, "a") };
+    let check = Call::CheckOrder { member: parse_member(CLIENT), order: order.clone() };
+    assert_eq!(fixture.send_call(CLIENT, check), Ok(Reply::OrderChecked { is_new: true }));
+    fixture.run_for(sync_ms);
+    fixture.submit_order(&order).unwrap();
+    fixture.wait_for_state("a", OrderStatus::is_final)
+}
+
+#[test]
+#[should_panic(expected = "the order ended as Failed { failure: Expired")]
+fn trade_a_fix_order_whose_sync_outlasts_its_lease() {
+    assert!(matches!(submit_checked_order(7_000), OrderState::Traded(_)));
+
+    let state = submit_checked_order(13_000);
+
+    assert!(matches!(state, OrderState::Traded(_)), "the order ended as {state:?}");
+}

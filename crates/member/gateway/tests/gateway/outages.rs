@@ -207,6 +207,55 @@ fn archive_the_quotes_of_a_trade_whose_gateway_was_partitioned_from_its_venue_fo
 }
 
 #[test]
+fn report_a_notice_as_pending_until_it_is_archived_or_its_venue_has_none() {
+    for is_notice_lost in [false, true] {
+        let (mut fixture, gateway) =
+            (Fixture::new(4).with_auction_archive().fund_members(), get_gateway(CLIENT));
+        fixture.run_for(3_000);
+        fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+        fixture.wait_for_settlement("a", DEALERS[1]);
+        let events = fixture.committee.list_events();
+        let trade = events.iter().find_map(|event| match event {
+            Event::TradeSettled(effects) => Some(&**effects),
+            _ => None,
+        });
+        let (trade, height) = (trade.unwrap(), fixture.get_balances(CLIENT).complete.height);
+        let is_pending = |fixture: &mut Fixture, height| {
+            let (member, trade_digest) = (parse_member(CLIENT), trade.reference.trade_digest);
+            match fixture.send_call(CLIENT, Call::CheckNotice { member, trade_digest, height }) {
+                Ok(Reply::NoticeChecked { is_pending }) => is_pending,
+                reply => panic!("unexpected reply {reply:?}"),
+            }
+        };
+        assert!(is_pending(&mut fixture, height), "the notice may be unwritten");
+
+        // The successor lacks the archive's uncommitted entries, and the venue does not answer.
+        let decision_nodes = list_decision_nodes(&fixture);
+        decision_nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
+        fixture.simulation.crash_node(gateway);
+        std::fs::remove_dir_all(fixture.get_archive_directory()).unwrap();
+        fixture.take_over(CLIENT);
+        fixture.resend_calls();
+        fixture.run_for(10_000);
+        assert!(is_pending(&mut fixture, height), "the notice is being fetched");
+
+        for node in decision_nodes {
+            fixture.simulation.resume_node(node);
+            if is_notice_lost {
+                fixture.simulation.wipe_node(node);
+                fixture.simulation.restart_node(node);
+            }
+        }
+        fixture.run_for(60_000);
+
+        assert!(!is_pending(&mut fixture, height), "is_notice_lost is {is_notice_lost}");
+        assert!(is_pending(&mut fixture, u64::MAX), "the gateway has not read that block");
+        fixture.simulation.crash_node(gateway);
+        assert_eq!(list_match_notices(&fixture.get_archive_directory(), [trade]).is_empty(), is_notice_lost);
+    }
+}
+
+#[test]
 fn archive_the_quotes_of_a_trade_that_a_checkpoint_covers_before_they_are_synced() {
     for is_notice_lost in [true, false] {
         let (mut fixture, gateway) =

@@ -131,6 +131,7 @@ fn list_member_calls() -> Vec<(&'static [Scope], Call)> {
         (&[Read], Call::GetObligation { member: member(), nullifier }),
         (&[Read], Call::GetFunding { member: member(), date: None }),
         (&[Read], Call::GetSnapshotChunk { member: member(), max_height: 1, index: 0 }),
+        (&[Read], Call::CheckNotice { member: member(), trade_digest: request_id, height: 1 }),
         (&[Read], Call::ListTradeUpdates { member: member(), first_sequence: 0 }),
         (&[Read], Call::ListReceipts { member: member(), first_sequence: 0, max_count: 1 }),
         (&[Trade], Call::SubmitOrder { member: member(), order: order() }),

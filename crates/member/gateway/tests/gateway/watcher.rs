@@ -283,3 +283,44 @@ fn refuse_a_members_challenge_only_if_it_cannot_apply() {
         assert_eq!((code, challenge_count), expected);
     }
 }
+
+/// Returns the error of `member`'s challenge of a settled claim, optionally beside its gateway's challenge of another.
+fn challenge_settled_claim(member: &'static str, has_other_challenge: bool) -> ErrorCode {
+    let mut fixture = Fixture::new_funded(3);
+    let start_claim = |fixture: &mut Fixture, order_id| {
+        let report = fixture.submit_order(&create_order(order_id, MILLION, Mode::Optimistic)).unwrap();
+        fixture.wait_for_state(order_id, |status| matches!(status.state, OrderState::Traded(_)));
+        vec![report.status.nullifier]
+    };
+    let claims = start_claim(&mut fixture, "a");
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    let other_claims = start_claim(&mut fixture, "b");
+    // Unlike the mock, a settlement node ignores the challenge of a claim that is not pending.
+    let settled_bytes = borsh::to_vec(&claims[0]).unwrap();
+    fixture.simulation.set_message_filter(move |_, envelope| {
+        !matches!(envelope.decode(), Ok(vireo_protocol::rpc::LedgerRequest::Submit(_)))
+            || !envelope.payload.windows(settled_bytes.len()).any(|bytes| bytes == settled_bytes)
+    });
+
+    let call_id =
+        fixture.start_call(member, Call::ChallengeForMember { member: parse_member(member), claims });
+    if has_other_challenge {
+        fixture.send_call(member, Call::Challenge { claims: other_claims }).unwrap();
+    }
+    fixture.wait_for_reply(call_id).unwrap_err().code
+}
+
+#[test]
+fn refuse_a_clients_challenge_of_its_settled_claim_beside_another_challenge() {
+    assert_eq!(challenge_settled_claim(CLIENT, true), ErrorCode::NotFound);
+}
+
+#[test]
+#[should_panic(expected = "the error code is Timeout")]
+fn refuse_a_dealers_challenge_of_a_settled_claim_beside_another_challenge() {
+    assert_eq!(challenge_settled_claim(DEALERS[1], false), ErrorCode::NotFound);
+
+    let code = challenge_settled_claim(DEALERS[1], true);
+
+    assert_eq!(code, ErrorCode::NotFound, "the error code is {code:?}");
+}

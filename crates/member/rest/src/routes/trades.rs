@@ -145,27 +145,43 @@ pub(super) async fn get_disclosure(
         let trade = trade.ok_or_else(|| {
             Error::new(ErrorCode::NotFound, format!("no trade of the account has sequence {sequence}"))
         })?;
-        caller
-            .read_data_directory(|| disclose_trade(&caller, trade, parameters.with_quotes.unwrap_or(true)))
-            .await
+        let (reference, height) = (trade.get_effects().reference, trade.first.get_header().height);
+        let with_quotes =
+            parameters.with_quotes.unwrap_or(true) && reference.client == caller.identity.account;
+        // The check precedes the search, which can miss a notice that arrives meanwhile.
+        let is_pending = with_quotes
+            && caller.client.is_notice_pending(caller.get_member(), reference.trade_digest, height).await?;
+        caller.read_data_directory(|| disclose_trade(&caller, trade, with_quotes, is_pending)).await
     };
     caller.read_history(&caller.identity.member, read).await.map(Json)
 }
 
-fn disclose_trade(caller: &Caller, trade: TradeReceipts, with_quotes: bool) -> Result<Disclosure> {
+fn create_missing_auction_error(is_pending: bool) -> Error {
+    let (code, cause) = if is_pending {
+        (ErrorCode::Unavailable, "the gateway has yet to archive this auction")
+    } else {
+        (ErrorCode::NotFound, "the archive lacks this auction")
+    };
+    Error::new(code, format!("{cause}; with_quotes=false discloses the trade alone"))
+}
+
+/// `with_quotes` requires that the caller is the client. `is_pending` is whether the archive can still gain the auction.
+fn disclose_trade(
+    caller: &Caller,
+    trade: TradeReceipts,
+    with_quotes: bool,
+    is_pending: bool,
+) -> Result<Disclosure> {
     let mut disclosure = create_disclosure(caller, &trade).ok_or_else(|| {
         Error::new(ErrorCode::Refused, "the trade is a false claim whose memo cannot be decrypted")
     })?;
     let configuration = load_configuration(caller)?;
-    let disclosed = (disclosure.verify(&configuration, &caller.get_market()))
+    disclosure
+        .verify(&configuration, &caller.get_market())
         .map_err(|error| Error::new(ErrorCode::Refused, error))?;
-    if with_quotes && disclosed.reference.client == caller.identity.account {
-        let (auction, _) = load_auctions(caller, &[trade])?.into_values().next().ok_or_else(|| {
-            Error::new(
-                ErrorCode::NotFound,
-                "the archive lacks this auction; with_quotes=false discloses the trade alone",
-            )
-        })?;
+    if with_quotes {
+        let auction = load_auctions(caller, &[trade])?.into_values().next();
+        let (auction, _) = auction.ok_or_else(|| create_missing_auction_error(is_pending))?;
         disclosure.auction = Some(auction);
     }
     Ok(DisclosureFile::new(&disclosure, &configuration).into())
