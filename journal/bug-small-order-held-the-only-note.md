@@ -10,6 +10,7 @@
 But a single unfilled order then leaves a record, and shows settlement nodes that ratio, although they must see no order without an eligible quote. Two orders of a tenth each would still wait. It was dropped.
 
 **Not built.** Splitting each purchase on receipt shows no order, but costs a payment for each new holding, and only raises the number of overlapping orders that it takes.
+In 30 s of the sample workload, clients get about 13,000 new holdings in 75,000 orders, and each would be unavailable during its split. Cancelling the first order for the second needs an outcome from its venue and a split, and then lets the first one expire instead.
 
 **Cost.** None, since nothing changed.
 

@@ -114,6 +114,18 @@ The first results are those of trades. In the late sellout, even the fastest ten
 **The API benchmark's loaded member does not wait for notes.** At 5,000/s its mean wait (`vireo_gateway_order_seconds`, stage `notes`) was 40 ms in the first second of the warm-up, and at most 0.1 ms afterwards.
 Its orders were at one venue, and the probe's at the other.
 
+## The excess miss share
+
+The excess is the miss share less the reference's, and the aim is at most 0.01. These are replays of one sellout of 9,000 orders at 300/s on `small`, with one replica, on a machine too loaded for timing. Its reference misses 0.0817.
+
+| Build | Miss share | Excess | Worse price | No trade |
+| --- | --- | --- | --- | --- |
+| `6a3db326` | 0.0624 | -0.019 | 446 | 116 |
+| With [the first uncovered award waiting](bug-covered-award-got-a-shortfall.md) | 0.0660 | -0.016 | 459 | 135 |
+
+Each miss was an order whose best quote delivers one of the 12 assets that the dealer runs out of. Neither run had a violation. The share is below the reference's because of change 1, and the model gives 0.0641 and 0.0678.
+At 2,500/s the model misses 0.069 on one site and 0.065 on four, against a reference of 0.101.
+
 ## What remains
 
 A sold-out holding consists of the last block's proceeds, in notes of the sizes of its trades. Many awards must wait for one split of them, and a shortfall for the certificates of the awards before it.

@@ -129,6 +129,11 @@ impl Context {
             .unwrap_or_else(|| self.ledger.get_header().map_or(0, |header| header.wall_time_ms))
     }
 
+    /// Returns the local time at which [`Self::get_wall_time_ms`] reaches `wall_time_ms`, or the present if it has.
+    pub fn convert_to_local_ms(&self, wall_time_ms: u64) -> u64 {
+        self.now_ms + wall_time_ms.saturating_sub(self.get_wall_time_ms())
+    }
+
     /// Returns the later of the host's time and the settlement nodes', by which a front end dates its orders.
     pub fn get_receipt_time_ms(&self) -> u64 {
         self.get_wall_time_ms().max(self.clock.host_clock.map_or(0, |get_time_ms| get_time_ms(self.now_ms)))

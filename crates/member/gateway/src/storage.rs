@@ -26,7 +26,7 @@ use crate::{
     history::RecentRows,
     log::{
         Checkpoint, CheckpointFunds, CheckpointState, CreditRecord, EntryHeader, EntryKind, LOG_VERSION,
-        LogRecord, StoredAccount,
+        LogRecord, PriceRecord, StoredAccount,
     },
     orders::Orders,
     quote_records::{LegacyAnswerLog, QuoteRecord},
@@ -108,6 +108,7 @@ fn create_checkpoint(context: &Context, orders: &Orders, dealers: &Dealers, watc
                 .chain([CreditRecord::Recovered(context.credit.is_recovery_logged)])
                 .collect(),
             users: context.list_user_records(),
+            prices: dealers.list_price_records().chain(orders.price_requests.list_records()).collect(),
             late_deliveries: late_deliveries.collect(),
         },
     }
@@ -279,6 +280,7 @@ pub(crate) fn recover_state(
             LogRecord::HeaderHeld(header) => context.ledger.require_header(header),
             LogRecord::Request(record) => context.requests.apply_record(record),
             LogRecord::ClockRead(time_us) => context.log_clock.stored_us = time_us,
+            LogRecord::Price(record) => restore_price_record(context, orders, dealers, record),
             LogRecord::Restored => {
                 orders.refuse_open_orders();
                 context.copies.users.is_backup_unmarked = true;
@@ -320,6 +322,14 @@ fn restore_credit_record(context: &mut Context, orders: &mut Orders, record: Cre
         CreditRecord::Reserved(nullifier, dealers) => orders.restore_credit(nullifier, dealers),
         CreditRecord::Settling(key, obligations) => context.credit.set_settlement(key, obligations),
         CreditRecord::Recovered(is_recovered) => context.credit.is_recovery_logged = is_recovered,
+    }
+}
+
+fn restore_price_record(context: &Context, orders: &mut Orders, dealers: &mut Dealers, record: PriceRecord) {
+    match record {
+        PriceRecord::Sent(price) => dealers.restore_price(context, &price),
+        PriceRecord::Ended(request_id, state) => dealers.restore_price_end(request_id, state),
+        PriceRecord::Answered(request) => orders.price_requests.restore_record(request),
     }
 }
 
@@ -374,6 +384,7 @@ fn restore_checkpoint(
         .attempt_drafts
         .into_iter()
         .for_each(|(nullifier, draft)| orders.restore_draft(&nullifier, Some(draft)));
+    state.prices.into_iter().for_each(|record| restore_price_record(context, orders, dealers, record));
     context.run = state.run;
     context.requests = state.requests;
     state.credit.into_iter().for_each(|record| restore_credit_record(context, orders, record));

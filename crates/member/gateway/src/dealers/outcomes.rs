@@ -240,6 +240,9 @@ impl Dealers {
     /// Ends the quotes whose time has passed, and forgets the requests that have expired.
     pub fn handle_complete(&mut self, context: &mut Context, ledger_time_ms: u64) {
         self.latest_block.record_block(context, ledger_time_ms);
+        if self.recovery_end_ms.is_none() {
+            self.resume_prices(context);
+        }
         self.prices.remove_expired_requests(context, &mut self.client_limits, ledger_time_ms);
         if let Some(presence) = &mut self.presence {
             presence.record_ready(context.now_ms);
@@ -303,13 +306,18 @@ impl Dealers {
         covers: Vec<u64>,
     ) {
         let open = &self.quotes[&key];
+        if let (RequestId::AcceptedPrice(request_id), QuoteState::Matched, None) =
+            (open.request_id, state, open.times.received_ms)
+        {
+            self.prices.record_end(context, request_id, state);
+        }
         let request_id = match open.request_id {
             // An earlier process has reported most of what a catch-up finds. A takeover repeats a match with its trade.
             _ if self.recovery_end_ms.is_none() && !(context.is_takeover && state == QuoteState::Matched) => {
                 return;
             }
             RequestId::Shown(request_id) => request_id,
-            // The price of a restored quote was only in an earlier process's memory.
+            // The log can lack the price of a restored quote, as that of an earlier release does.
             RequestId::AcceptedPrice(request_id) if state == QuoteState::Matched => {
                 match open.times.received_ms {
                     Some(_) => return self.prices.finish_price(context, request_id, state),

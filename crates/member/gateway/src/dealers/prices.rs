@@ -1,6 +1,11 @@
 //! Price requests to hosted dealers. Their answers read no holding: only the order that accepts a price is funded.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod records;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
@@ -22,7 +27,8 @@ use super::{
 use crate::{
     accounts::AccountIndex,
     api::{DeclineReason, EventKind, OrderAlias, QuoteRequest, QuoteState, Reply, RequestedLine},
-    context::{CallResult, Context, create_argument_error},
+    context::{CallResult, Caller, Context, SyncAction, create_argument_error},
+    log::SentPrice,
     quote_records::{QuoteKey, RequestId},
 };
 
@@ -52,6 +58,8 @@ struct ReceivedRequest {
     removal_ms: u64,
     /// What counts as unfilled then.
     open_request: Option<OpenRequest>,
+    /// `None` unless a price was sent.
+    record: Option<Arc<SentPrice>>,
 }
 
 #[derive(Default)]
@@ -123,8 +131,7 @@ impl ReceivedRequest {
 
     /// Moves a sent price to the final `state`.
     fn finish_price(&mut self, context: &mut Context, request_id: Digest, state: QuoteState) {
-        if self.state == Some(QuoteState::Sent) {
-            self.state = Some(state);
+        if self.record_end(context, request_id, state) {
             let event = EventKind::Quote {
                 request_id,
                 order_alias: self.order_alias,
@@ -143,10 +150,11 @@ impl Prices {
         Some(received.request.lines.iter().map(|(_, line)| line.instrument.clone()).collect())
     }
 
-    /// Answers the known request `request_id`, with a decline if `quote` is `None`.
+    /// Answers the known request `request_id`, with a decline if `quote` is `None`. The reply `Sent` follows the price's sync.
     pub fn answer_request(
         &mut self,
         context: &mut Context,
+        caller: Caller,
         request_id: Digest,
         mut quote: Option<QuoteCall>,
     ) -> CallResult {
@@ -184,12 +192,17 @@ impl Prices {
                     self.removals.remove(&(received.removal_ms, request_id));
                     received.removal_ms = received.offer.expiry_ms.max(received.request.deadline_ms);
                     self.removals.insert((received.removal_ms, request_id));
+                    received.log_price(context, request_id, lifetime_ms);
                     QuoteState::Sent
                 }
             });
             received.relays.iter().for_each(|relay| received.send_answer(context, (*relay, request_id)));
         } else {
             check_repeated_answer(&request_id, (&received.offer.prices, received.stated_lifetime_ms), quote)?;
+        }
+        if received.state == Some(QuoteState::Sent) {
+            context.log.run_after_sync(SyncAction::Reply(caller, Reply::Quote(QuoteState::Sent)));
+            return Ok(None);
         }
         Ok(received.state.map(Reply::Quote))
     }
@@ -248,20 +261,25 @@ impl Prices {
     }
 
     fn remove_request(&mut self, context: &mut Context, limits: &mut ClientLimits, request_id: Digest) {
-        let mut received = self.requests.remove(&request_id).expect("request_id names a request");
-        self.removals.remove(&(received.removal_ms, request_id));
+        let mut received = self.take_request(request_id);
         received.finish_price(context, request_id, QuoteState::Expired);
         received.open_request.into_iter().for_each(|request| limits.end_request(context, request));
+    }
+
+    fn take_request(&mut self, request_id: Digest) -> ReceivedRequest {
+        let received = self.requests.remove(&request_id).expect("request_id names a request");
+        self.removals.remove(&(received.removal_ms, request_id));
         let request_ids = self.request_ids.entry(received.pair).or_default();
         request_ids.remove(&received.request.tag_digest);
         if request_ids.is_empty() {
             self.request_ids.remove(&received.pair);
         }
+        received
     }
 
     /// Answers `request` with the price of an earlier one for the same order, and returns whether it has.
     ///
-    /// A client's gateway that has restarted repeats a request with a later deadline, and so under another id. That
+    /// A client's gateway that has lost its request repeats it with a later deadline, and so under another id. That
     /// replaces an earlier request without a price.
     fn answer_repeated_request(
         &mut self,
@@ -310,6 +328,8 @@ impl Dealers {
         dealer: AccountIndex,
         message: Signed<PriceMessage>,
     ) {
+        // A restored price has no local expiry before the catch-up.
+        let Some(complete) = context.complete else { return };
         let request_id = message.body.compute_digest(context.configuration.get_network_id());
         let PriceMessage { sender, recipient, content: PriceContent::Request(request) } = message.body else {
             return;
@@ -326,7 +346,7 @@ impl Dealers {
             .market
             .get_member_by_account(&sender)
             .filter(|client| !client.is_suspended && !context.is_frozen(&sender) && sender != recipient);
-        let is_live = context.complete.is_some_and(|complete| complete.ledger_time_ms < request.deadline_ms);
+        let is_live = complete.ledger_time_ms < request.deadline_ms;
         let has_budget = self.forgery_budgets.has_token(now_ms, &(relay, sender), FORGERY_BUDGET);
         let Some(client) =
             client.filter(|_| is_live && has_budget && !self.is_fenced).map(|client| client.id.clone())
@@ -426,6 +446,7 @@ impl Dealers {
                 late_ms: now_ms + answer_time_ms,
                 removal_ms,
                 open_request,
+                record: None,
             },
         );
         // A prompt request is confirmed only through its next relay, so a prompt answer is its only message.

@@ -271,6 +271,7 @@ impl GatewayCore {
         watcher.expire_trial_batches(context, header.ledger_time_ms);
         watcher.clear_restored_claims();
         watcher.missing_notices.handle_complete(context);
+        orders.price_requests.resume_requests(context);
         orders.handle_complete(context, header.ledger_time_ms);
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);

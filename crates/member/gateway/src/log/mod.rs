@@ -4,6 +4,7 @@
 //! that follow that instant, so no order waits for more than one part. See `journal/member-interfaces.md`.
 
 mod checkpoint_parts;
+mod prices;
 mod writer;
 
 use std::sync::Arc;
@@ -14,7 +15,10 @@ use vireo_market::{CurrencyValue, Date};
 use vireo_protocol::{DateBound, HeldHeader, NetworkId, Nullifier, VenueId};
 use vireo_wallet::{GroupId, Wallet};
 
-pub(crate) use self::writer::{CheckpointProgress, LogWriter};
+pub(crate) use self::{
+    prices::{AnsweredPriceRequest, DealerAnswer, PriceRecord, SentPrice},
+    writer::{CheckpointProgress, LogWriter},
+};
 use crate::{
     api::{AuditEntry, Controls, CreditControls, Failure, NewOrder, Setting},
     copies::{CopyProgress, FinalFailure, SettingVersion},
@@ -140,6 +144,7 @@ pub(crate) enum LogRecord {
     Request(RequestRecord),
     /// A reading of the log's clock, in µs, which is no later than its entry and no earlier than any time before it.
     ClockRead(u64),
+    Price(PriceRecord),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -234,4 +239,5 @@ pub(crate) struct CheckpointState {
     pub users: Vec<UserRecord>,
     /// By seller.
     pub late_deliveries: Vec<(PublicKey, Delivery)>,
+    pub prices: Vec<PriceRecord>,
 }

@@ -1,6 +1,11 @@
-//! A client's price requests. They are not logged, since only the order that accepts a price commits the client.
+//! A client's price requests. Only the order that accepts a price commits the client.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod records;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use vireo_crypto::{Digest, PublicKey, hash};
 use vireo_market::{
@@ -15,9 +20,10 @@ use crate::{
     accounts::AccountIndex,
     api::{ApiError, ErrorCode, NewOrder, PriceAnswer, PriceReport, Reply, create_acceptance_conflict},
     closed_orders::compute_nullifier,
-    context::{CallResult, Caller, Context, create_argument_error},
+    context::{CallResult, Caller, Context, SyncAction, create_argument_error},
     finished::Fingerprint,
     identity::{check_repetition, compute_fingerprint},
+    log::AnsweredPriceRequest,
     reads::Reads,
     venues::DecisionNode,
 };
@@ -71,6 +77,8 @@ struct OwnRequest {
     due_ms: Option<u64>,
     /// The local time at which the quote timeout ends, if no relay delays the request.
     timeout_ms: u64,
+    /// `None` until the last answer, and without a price.
+    record: Option<Arc<AnsweredPriceRequest>>,
 }
 
 /// Paces one member's requests, so that a backlog delays the start of their quote timeouts instead of using them up.
@@ -88,6 +96,8 @@ pub(crate) struct PriceRequests {
     queues: BTreeMap<AccountIndex, RequestQueue>,
     /// By member, or `None` for the whole gateway.
     budgets: Budgets<Option<AccountIndex>>,
+    /// They wait for the catch-up, which gives the wall time.
+    restored_records: Vec<Arc<AnsweredPriceRequest>>,
 }
 
 fn compute_key(context: &Context, account: AccountIndex, order_id: &str) -> RequestKey {
@@ -177,6 +187,7 @@ impl OwnRequest {
             callers: BTreeSet::new(),
             due_ms: None,
             timeout_ms: 0,
+            record: None,
         }
     }
 
@@ -278,8 +289,13 @@ impl PriceRequests {
             } else if let wait_ms @ 1.. = own.compute_remaining_wait_ms(context) {
                 context.now_ms + wait_ms
             } else {
+                own.log_answers(context, key.0);
                 for caller in std::mem::take(&mut own.callers) {
-                    context.send_reply(caller, Ok(own.create_reply(context)));
+                    let reply = own.create_reply(context);
+                    match own.record {
+                        Some(_) => context.log.run_after_sync(SyncAction::Reply(caller, reply)),
+                        None => context.send_reply(caller, Ok(reply)),
+                    }
                 }
                 self.queues.entry(key.0).or_default().awaited_answer_count -=
                     own.list_unanswered_dealers().count();

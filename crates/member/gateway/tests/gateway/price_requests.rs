@@ -17,6 +17,8 @@ use vireo_prover::testing::{BOND_ID, FX_ID, derive_test_key, derive_test_keys};
 
 use crate::{changes::change_market, deadlines::create_long_order, fixture::*};
 
+mod restarts;
+
 fn request_prices(fixture: &mut Fixture, order_id: &str) -> Vec<PriceAnswer> {
     let order = create_order(order_id, MILLION, Mode::Proven);
     match fixture.send_call(CLIENT, Call::RequestPrices { member: parse_member(CLIENT), order }) {
@@ -454,16 +456,21 @@ fn show_prices_for_an_instrument_without_a_reference_price() {
 
 #[test]
 fn show_the_first_prices_for_a_request_that_is_repeated_after_a_restart() {
-    let mut fixture = Fixture::new_funded(8);
-    request_prices(&mut fixture, "a");
-    fixture.prices.clear();
-    fixture.simulation.restart_node(get_gateway(CLIENT));
-    fixture.run_for(1_000);
+    for has_lost_disk in [false, true] {
+        let mut fixture = Fixture::new_funded(8);
+        request_prices(&mut fixture, "a");
+        fixture.prices.clear();
+        if has_lost_disk {
+            fixture.simulation.wipe_node(get_gateway(CLIENT));
+        }
+        fixture.simulation.restart_node(get_gateway(CLIENT));
+        fixture.run_for(1_000);
 
-    assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
+        assert_eq!(count_quotes(&request_prices(&mut fixture, "a")), 2);
 
-    accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
-    fixture.wait_for_settlement("a", DEALERS[0]);
+        accept_price(&mut fixture, "a", DEALERS[0]).unwrap();
+        fixture.wait_for_settlement("a", DEALERS[0]);
+    }
 }
 
 #[test]

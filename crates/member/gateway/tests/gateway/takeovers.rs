@@ -316,13 +316,11 @@ fn trade_a_price_after_a_takeover_at_a_rival() {
 }
 
 #[test]
-#[should_panic(expected = "the takeover has discarded the price")]
 fn trade_a_price_after_a_takeover_at_its_dealer() {
     assert!(is_price_traded_after_takeover(DEALERS[1]), "the takeover has discarded the price");
 }
 
 #[test]
-#[should_panic(expected = "the takeover has discarded the price")]
 fn trade_a_price_after_a_takeover_at_its_client() {
     assert!(is_price_traded_after_takeover(CLIENT), "the takeover has discarded the price");
 }
