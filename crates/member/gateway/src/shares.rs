@@ -17,6 +17,12 @@ impl Shares {
         own_count == 0 || own_count + self.total_count < 2 * max_count
     }
 
+    /// Returns the account that holds more items than all others together, with its count and theirs.
+    pub fn find_majority(&self) -> Option<(AccountIndex, usize, usize)> {
+        let account = self.counts.iter().position(|count| 2 * count > self.total_count)?;
+        Some((account, self.counts[account], self.total_count - self.counts[account]))
+    }
+
     pub fn add_item(&mut self, account: AccountIndex) {
         self.counts.resize(self.counts.len().max(account + 1), 0);
         self.counts[account] += 1;

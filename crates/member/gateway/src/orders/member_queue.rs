@@ -24,9 +24,13 @@ impl MemberQueue {
         self.order_count == 0
     }
 
+    pub fn count_orders(&self, account: AccountIndex) -> usize {
+        self.orders.get(&account).map_or(0, VecDeque::len)
+    }
+
     /// Returns whether the queue is below `max_length`, or `account` below an equal share of it.
     pub fn has_capacity(&self, account: AccountIndex, max_length: usize) -> bool {
-        let own_count = self.orders.get(&account).map_or(0, VecDeque::len);
+        let own_count = self.count_orders(account);
         let account_count = self.turns.len() + usize::from(own_count == 0);
         self.order_count < max_length || own_count < max_length / account_count
     }

@@ -100,6 +100,7 @@ impl Admission {
             return Ok(());
         } else if self.is_metered(now_ms)
             && !self.queue.has_capacity(account, self.compute_max_queue_length(now_ms))
+            && !self.is_backlog_of_another_member(account, open_orders)
         {
             format!(
                 "{} orders are waiting for the network, and the member has its share of them",
@@ -316,6 +317,14 @@ impl Admission {
         MIN_QUEUE_LENGTH
             + outcome_count / (2.0 * self.count_averaged_periods(now_ms)) as usize
             + self.count_credits(now_ms, venues)
+    }
+
+    /// Returns whether another member has started more orders than all the rest have open. Its burst has then taken the
+    /// credits, and `account` waits for its turn, within that bound on the queue.
+    fn is_backlog_of_another_member(&self, account: AccountIndex, open_orders: &Shares) -> bool {
+        open_orders.find_majority().is_some_and(|(other, open_count, remaining_count)| {
+            other != account && open_count > remaining_count + self.queue.count_orders(other)
+        })
     }
 
     fn is_short_of_notes(&self, now_ms: u64, account: AccountIndex) -> bool {

@@ -334,3 +334,44 @@ fn accept_and_start_an_order_beside_another_members_backlog_from_an_outage() {
 
     assert_eq!(admission.take_orders(1_000, 0..1)[..2], [NULLIFIER, own_order]);
 }
+
+/// Returns the state a period after account 1 has had 500 matches, of which one has reached the ledger.
+fn create_late_burst() -> (Admission, Shares) {
+    let (mut admission, mut open_orders) = (Admission::default(), Shares::default());
+    for _ in 0..500 {
+        open_orders.add_item(1);
+        admission.add_match(0, 0);
+    }
+    admission.count_outcome(MIN_PERIOD_MS, 0);
+    admission.advance(MIN_PERIOD_MS, 1, 0);
+    (admission, open_orders)
+}
+
+#[test]
+fn refuse_no_order_for_another_members_burst_until_the_rest_have_as_many_open() {
+    let (mut admission, mut open_orders) = create_late_burst();
+    let mut count_accepted_orders = |account| {
+        let accept_order = |_: &usize| {
+            let is_accepted = admission.check_capacity(MIN_PERIOD_MS, account, &open_orders).is_ok();
+            if is_accepted {
+                open_orders.add_item(account);
+                admission.push_order(account, NULLIFIER);
+            }
+            is_accepted
+        };
+        (0..1_000).take_while(accept_order).count()
+    };
+
+    assert_eq!([1, 2].map(&mut count_accepted_orders), [MIN_QUEUE_LENGTH, 500]);
+}
+
+#[test]
+#[should_panic(expected = "the order waits for another member's burst")]
+fn start_an_order_beside_another_members_late_burst() {
+    let (mut admission, _) = create_late_burst();
+    admission.push_order(2, NULLIFIER);
+
+    let started_orders = admission.take_orders(MIN_PERIOD_MS, 0..1);
+
+    assert_eq!(started_orders, [NULLIFIER], "the order waits for another member's burst");
+}
