@@ -15,6 +15,8 @@ Reading the allocator showed the same loss on four more paths:
 **Fix.** An order's commitment lasts from the time that the holding covers it until it fails or trades. Without notes its request is suspended, and the next one joins the queue at once. Its position among commitments is that of its arrival, apart from its position in the queue.
 A starved award still takes an order's funds, as it must for two dealers that order from each other.
 
+A second tester showed that an order which had no notes at a takeover still lost its funds, since only notes are logged, and orders resume by their deadlines. The catch-up now commits the funds of such orders in their order of arrival, before any payment is served.
+
 Awards keep the position of their commitment. With that of their arrival, uncovered ones were queued one at a time, and `simulate_pools` raised a sellout's longest wait from 527 to 1,575 ms.
 
 **Cost.** A request that the holding does not cover beside a postponed order now waits for that order, and an award for 1 to 2 s. The model's figures for the four contended workloads are unchanged.

@@ -261,7 +261,8 @@ impl GatewayCore {
     fn handle_complete(&mut self, header: &Header) {
         let Self { context, orders, dealers, payments, reads, watcher, .. } = self;
         context.complete_account_count = context.accounts.iter().len();
-        if context.complete.replace(header.into()).is_none() {
+        let is_catch_up = context.complete.replace(header.into()).is_none();
+        if is_catch_up {
             tracing::info!(height = header.height, "caught up with the ledger");
             report_pending_trades(context);
         }
@@ -273,6 +274,9 @@ impl GatewayCore {
         watcher.missing_notices.handle_complete(context);
         orders.price_requests.resume_requests(context);
         orders.handle_complete(context, header.ledger_time_ms);
+        if is_catch_up {
+            orders.restore_commitments(context);
+        }
         dealers.handle_complete(context, header.ledger_time_ms);
         payments.handle_complete(context, header.ledger_time_ms);
         self.netting.handle_complete(context, header.ledger_time_ms);

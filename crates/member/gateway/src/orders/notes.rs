@@ -10,13 +10,21 @@ use vireo_market::timing::MAX_YIELD_DELAY_MS;
 use vireo_protocol::{AssetId, Nullifier, list_input_assets};
 use vireo_wallet::{Allocator, GroupId, InsufficientFunds, Need};
 
-use super::{Orders, funding::compute_needs, order_state::Phase, terms::validate_hosted_order};
+use super::{OpenOrder, Orders, funding::compute_needs, order_state::Phase, terms::validate_hosted_order};
 use crate::{
     accounts::{AccountIndex, Holder},
     api::Failure,
     context::Context,
     log::{AttemptInputs, LogRecord},
 };
+
+impl OpenOrder {
+    /// Returns `None` for an order that has failed, or whose next attempt will be refused.
+    fn find_needs(&self, context: &Context) -> Option<Vec<Need>> {
+        let limits = validate_hosted_order(context, self.account, &self.stored.order).ok()?;
+        self.stored.failure.is_none().then(|| compute_needs(&context.market, &self.stored.order, &limits))
+    }
+}
 
 impl Orders {
     /// Starts the next attempt of an order that `Admission` has released, on its own notes or once it has some.
@@ -139,6 +147,27 @@ impl Orders {
         }
     }
 
+    /// Commits the funds of the restored orders that have no notes, in their order of arrival, which is not that in which
+    /// they resume. It must follow [`Self::reserve_restored_inputs`].
+    pub fn restore_commitments(&self, context: &mut Context) {
+        let mut orders = Vec::from_iter(self.orders.iter().filter(|(_, order)| {
+            matches!(order.progress.phase, Phase::Restored)
+                && order.progress.inputs.is_empty()
+                && !order.stored.order.mode.is_netted()
+        }));
+        orders.sort_by_cached_key(|(_, OpenOrder { stored, .. })| {
+            stored.lifetime.wall_deadline_ms.saturating_sub(stored.order.get_lifetime_ms(&context.market))
+        });
+        for (&nullifier, order) in orders {
+            if let Some(needs) = order.find_needs(context) {
+                context
+                    .accounts
+                    .update_allocator(order.account)
+                    .restore_commitment(Holder::Order(nullifier), &needs);
+            }
+        }
+    }
+
     /// Reserves the order's notes, unless it holds them. Returns false if one is not on the ledger, or is not free.
     pub(super) fn reserve_inputs(&self, context: &mut Context, nullifier: Nullifier) -> bool {
         let (order, holder) = (&self.orders[&nullifier], Holder::Order(nullifier));
@@ -147,12 +176,7 @@ impl Orders {
             return true;
         }
         let Some(funding) = funds.create_funding(inputs) else { return false };
-        // An order that has failed, or is about to, commits nothing.
-        let is_open = order.stored.failure.is_none();
-        let limits =
-            validate_hosted_order(context, order.account, &order.stored.order).ok().filter(|_| is_open);
-        let needs = limits
-            .map_or_else(Vec::new, |limits| compute_needs(&context.market, &order.stored.order, &limits));
+        let needs = order.find_needs(context).unwrap_or_default();
         let totals = list_input_assets(funding.get_inputs()).into_iter().zip(funding.get_totals());
         let held_needs = Vec::from_iter(totals.map(|(asset, total)| {
             let amount = needs.iter().find(|need| need.asset == asset).map_or(0, |need| need.amount);
@@ -160,7 +184,7 @@ impl Orders {
         }));
         let allocator = context.accounts.update_allocator(order.account);
         let is_restored = allocator.restore_reservation(holder, &held_needs, inputs);
-        if is_open {
+        if order.stored.failure.is_none() {
             allocator.retain_commitment(holder);
         }
         is_restored

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use super::{Allocator, Request, RequestState};
+use super::{Allocator, Need, Request, RequestKind, RequestState};
 use crate::pool::Ticket;
 
 impl Request {
@@ -17,6 +17,20 @@ impl<H: Copy + Eq + Hash> Allocator<H> {
     /// [`Allocator::drop_commitment`]. The holder's next request then joins the queues at once.
     pub fn retain_commitment(&mut self, holder: H) {
         self.requests.entry(holder).and_modify(|request| request.is_retained = true);
+    }
+
+    /// Gives `holder` a retained commitment without notes, if it has no request and the uncommitted totals cover `needs`.
+    pub fn restore_commitment(&mut self, holder: H, needs: &[Need]) {
+        let is_covered =
+            |need: &Need| self.pools.get(&need.asset).is_some_and(|pool| pool.is_covered(need, 0));
+        if self.requests.contains_key(&holder) || !needs.iter().all(is_covered) {
+            return;
+        }
+        let ticket = self.take_ticket();
+        self.insert_request(holder, ticket, needs, RequestKind::Ordinary);
+        self.enqueue_request(holder);
+        self.retain_commitment(holder);
+        self.suspend_request(holder);
     }
 
     /// Reverses [`Allocator::retain_commitment`]. A holder that has notes keeps them.

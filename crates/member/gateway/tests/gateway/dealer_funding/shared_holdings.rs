@@ -231,6 +231,31 @@ fn keep_the_funds_of_an_order_from_before_a_takeover_from_a_later_transfer() {
 }
 
 #[test]
+fn keep_the_funds_of_an_order_that_waited_for_a_note_before_a_takeover() {
+    for is_transfer in [false, true] {
+        let (mut fixture, _) = settle_sale_after_outage(|fixture| {
+            start_sale(fixture, CLIENT, "waiting", 2 * MILLION);
+            fixture.run_for(500);
+            if is_transfer {
+                start_bond_transfer(fixture, CLIENT, "later", 3 * MILLION);
+            } else {
+                let mut order = create_long_order("later");
+                (order.lines[0].side, order.lines[0].quantity) = (Side::Sell, 3 * MILLION);
+                order.lifetime_ms = order.lifetime_ms.map(|lifetime_ms| lifetime_ms / 2);
+                fixture.submit_order(&order).unwrap();
+            }
+            fixture.run_for(500);
+            fixture.take_over(CLIENT);
+            fixture.resend_calls();
+        });
+
+        let state = fixture.wait_for_state("waiting", OrderStatus::is_final);
+
+        assert!(matches!(state, OrderState::Traded(_)), "is_transfer {is_transfer}: {state:?}");
+    }
+}
+
+#[test]
 fn apply_a_waiting_transfer_once_an_order_that_has_yielded_its_notes_is_cancelled() {
     let mut fixture = Fixture::new(7);
     fixture.deposit_notes(CLIENT, BOND_ID, &[HOLDING]);
