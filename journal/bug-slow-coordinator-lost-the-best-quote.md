@@ -11,5 +11,6 @@ If backups repeated the award instead, the dealer did not answer, and was waived
 
 **Cost.** One split and one refused instruction for such an order.
 
-**Tests.** `keep_the_best_quote_of_a_dealer_whose_note_other_orders_take_from_a_slow_coordinator` and `keep_the_best_quote_of_a_dealer_whose_note_another_order_takes_from_an_isolated_coordinator`.
-The first had switched the client's venue list for its competing orders, which dropped its own orders from the slow venue. Another member now sends those.
+**Tests.** `fund_the_repeat_of_an_order_that_has_lost_its_notes_with_exact_ones` and `keep_the_best_quote_of_a_dealer_whose_note_another_order_takes_from_an_isolated_coordinator` each fail without their half of the fix.
+`keep_the_best_quote_of_a_dealer_whose_note_other_orders_take_from_a_slow_coordinator` passes with [the client's rule](suspicion.md) alone. It had switched the client's venue list for its competing orders,
+which dropped its own orders from the slow venue. A second version sent them from the rival, and tested nothing, since a dealer's change of venues waits for its quotes. Another client now sends them.

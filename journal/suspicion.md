@@ -49,6 +49,19 @@ That is the price of never excluding a correct dealer. A client can stop naming 
 | Asking a dealer again after its order has waived its award | Landed first. In 2 of 2,500 seeds each repeat waited for the award until the rivals' short-lived quotes had expired, and so did the order. `ask_no_dealer_again_in_an_order_that_has_waived_its_award` shows it. |
 | Changing only the client's side | Built first. 13 of the 30 orders then did not ask the dealer that ignored awards: its own gateway had excluded three decision nodes, and with them the correct client. |
 
+## Beside another client's list
+
+On real processes, six CPUs of a machine that was heavily loaded otherwise, one client sent 400 packages of 128 lines to 20 dealers, and another 1,100 small orders. Each row is one run.
+
+| Rule | Small orders at a worse quote | Their latency |
+| --- | --- | --- |
+| Suspicion | 51 | 4 to 20 s |
+| The same, but no early last attempt or suspect's waiver while several dealers are late | 3 | 19 to 20 s |
+
+No order after the load lost its price, and all settled. The rest waited until their last attempt. Never waiving while several dealers are late would save those, and let one hung gateway
+with two dealers stop every order that names them, which `trade_with_a_prompt_dealer_while_two_others_always_answer_late` forbids. The messages are the same until the funding arrives.
+Two liars can now delay an order until its last 2T + 13 s.
+
 ## Changed tests
 
 The tests that required an exclusion now require that every order asks the dealer, with exact counts of its auctions. Two tests of `missing_notes.rs` differed only in how the notes

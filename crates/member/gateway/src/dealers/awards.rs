@@ -150,8 +150,13 @@ impl Dealers {
         let attempts = self.quotes.list_attempts(key.1, open.order_alias);
         let related_ids = attempts.iter().filter_map(|other| self.quotes[other].reservation).collect();
         let was_refused = attempts.iter().any(|other| self.quotes[other].get_stage() == Stage::Refused);
+        let is_repeatable = open.request.terms.expiry_reduction_ms == 0
+            && !matches!(open.request_id, RequestId::AcceptedPrice(_));
         let pair = open.get_pair(key.1);
-        (AwardTerms { order_digest: key.0, pair, member, venue, legs, was_refused }, related_ids)
+        (
+            AwardTerms { order_digest: key.0, pair, member, venue, legs, was_refused, is_repeatable },
+            related_ids,
+        )
     }
 
     /// Handles the allocator's answer to an award. `inputs` is empty for a shortfall.

@@ -33,6 +33,8 @@ pub(super) struct AwardTerms {
     pub legs: Vec<(AssetId, u64)>,
     /// Whether the ledger has refused the dealer's trade of another attempt at the order.
     pub was_refused: bool,
+    /// Whether a refusal would cost only time: the order outlasts this attempt, and accepts no earlier price.
+    pub is_repeatable: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -81,6 +83,8 @@ struct Reservation {
     /// The latest decision node to award one of the quotes.
     member: PublicKey,
     venue: VenueId,
+    /// See [`AwardTerms::is_repeatable`]. Otherwise a certified trade keeps its notes until it expires.
+    is_repeatable: bool,
     /// Whether three members have awarded it. While it waits, it then preempts the holds of `member` too.
     is_confirmed: bool,
     legs: Vec<(AssetId, u64)>,
@@ -225,6 +229,7 @@ impl Reservations {
             let reservation = self.reservations.get_mut(&id).expect("the reservation was just found");
             reservation.attempts.push(award.order_digest);
             (reservation.member, reservation.venue) = (award.member, award.venue);
+            reservation.is_repeatable &= award.is_repeatable;
             if !reservation.inputs.is_empty() {
                 let (attempts, inputs) = ([award.order_digest].into(), reservation.inputs.clone());
                 self.actions.push(FundingAction::Sign { dealer: award.pair.0, attempts, inputs });
@@ -278,12 +283,22 @@ impl Reservations {
     }
 
     fn insert_reservation(&mut self, award: AwardTerms, inputs: Vec<GroupId>, hold: Hold) -> ReservationId {
-        let AwardTerms { order_digest, pair, member, venue, legs, .. } = award;
+        let AwardTerms { order_digest, pair, member, venue, legs, is_repeatable, .. } = award;
         self.next_id += 1;
         let attempts = [order_digest].into();
         self.reservations.insert(
             self.next_id,
-            Reservation { pair, member, venue, is_confirmed: false, legs, attempts, inputs, hold },
+            Reservation {
+                pair,
+                member,
+                venue,
+                is_repeatable,
+                is_confirmed: false,
+                legs,
+                attempts,
+                inputs,
+                hold,
+            },
         );
         self.next_id
     }
@@ -441,7 +456,9 @@ impl Reservations {
                     Hold::Released
                 }
                 Hold::Certified { since, .. }
-                    if is_venue_stalled(since) && reservation.list_holdings().any(is_awaited_elsewhere) =>
+                    if reservation.is_repeatable
+                        && is_venue_stalled(since)
+                        && reservation.list_holdings().any(is_awaited_elsewhere) =>
                 {
                     self.actions.push(FundingAction::Distrust(reservation.pair));
                     Hold::Released

@@ -138,7 +138,7 @@ impl FaultyClient {
     }
 }
 
-fn request_and_award(fixture: &mut Fixture, order: &Order, member: PublicKey) {
+pub fn request_and_award(fixture: &mut Fixture, order: &Order, member: PublicKey) {
     send_request(fixture, order, member);
     fixture.run_for(100);
     send_award(fixture, order, member, None);
@@ -822,4 +822,18 @@ fn keep_the_notes_of_a_new_certified_trade_when_the_gateway_catches_up_with_the_
     assert_eq!(messages.borrow().fundings, []);
     fixture.run_for(1_500);
     assert_ne!(messages.borrow().fundings, []);
+}
+
+#[test]
+fn fund_the_repeat_of_an_order_that_has_lost_its_notes_with_exact_ones() {
+    let ((mut fixture, mut client, _), member) = (create_fixture(), get_decision_node(0, 5));
+    client.lock_notes(&mut fixture, MILLION, member);
+    assert_eq!(get_reserved_amount(&mut fixture), HOLDING);
+    fixture.run_for(UNCERTIFIED_HOLD_MS + 200);
+
+    let repeat = client.sign_attempt(&mut fixture, MILLION, "110", 1);
+    request_and_award(&mut fixture, &repeat, member);
+    fixture.run_for(500);
+
+    assert_eq!(get_reserved_amount(&mut fixture), MILLION);
 }

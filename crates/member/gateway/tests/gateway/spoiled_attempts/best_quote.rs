@@ -97,6 +97,7 @@ fn keep_a_short_lived_best_quote_beside_a_late_rival_whose_coordinators_hide_its
     }
 
     check_best_dealer_wins(&mut fixture, "a");
+    assert_eq!(count_requests(&fixture, DEALERS[1]), 3, "the third auction has not waived the rival at once");
 }
 
 #[test]

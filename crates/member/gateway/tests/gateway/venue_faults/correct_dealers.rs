@@ -1,13 +1,17 @@
 //! A correct dealer's best quote wins, whatever has happened on earlier orders or at other venues.
 
+use vireo_crypto::Digest;
 use vireo_gateway::api::*;
-use vireo_market::{MemberId, messages::ToVenue};
-use vireo_protocol::{Mode, VenueId, wire::Channel};
+use vireo_market::{MemberId, Order, messages::ToVenue};
+use vireo_protocol::{Mode, Submission, VenueId, wire::Channel};
+use vireo_prover::{Funding, testing::derive_test_keys};
 
 use crate::{
+    dealer_funding::request_and_award,
     failed_matches::count_requests,
     fixture::*,
     late_quotes::{hold_messages, release_messages},
+    modified_gateway::FAULTY_CLIENT,
     venue_lists::set_venues,
 };
 
@@ -16,14 +20,28 @@ fn start_order(fixture: &mut Fixture, order_id: &str, venue: VenueId, lifetime_m
     fixture.start_order(&NewOrder { lifetime_ms, ..create_order(order_id, MILLION / 10, Mode::Proven) });
 }
 
-/// Has the rival buy from the best dealer at venue 1, which takes 100 ms. Changing the client's venues would drop its orders.
-fn start_rivals_order(fixture: &mut Fixture, order_id: &str) {
-    set_venues(fixture, DEALERS[0], &[1]).unwrap();
-    let dealers = vec![parse_member(DEALERS[1])];
-    let order = NewOrder { dealers, ..create_order(order_id, MILLION / 10, Mode::Proven) };
-    fixture.start_call(DEALERS[0], Call::SubmitOrder { member: parse_member(DEALERS[0]), order });
-    fixture.run_for(100);
-    set_venues(fixture, DEALERS[0], &[]).unwrap();
+/// Returns `count` fundings of [`FAULTY_CLIENT`], each for one order.
+fn create_fundings(fixture: &mut Fixture, count: usize) -> Vec<Funding> {
+    let asset = fixture.network.get_asset_id("USD");
+    let create_funding = |_| {
+        let funding = fixture.network.create_funding(FAULTY_CLIENT, vec![(asset, MILLION)]);
+        fixture.committee.submit(&Submission::Payment(fixture.network.deposits.pop().unwrap()));
+        funding
+    };
+    let fundings = (0..count).map(create_funding).collect();
+    fixture.run_for(1_000);
+    fundings
+}
+
+/// Sends a correct order of [`FAULTY_CLIENT`] for the best dealer to venue 1. Each needs its own `number`.
+fn send_other_order(fixture: &mut Fixture, number: u8, funding: &Funding) -> Order {
+    let mut order = fixture.sign_order(MILLION / 10, "110", &DEALERS[1..], funding);
+    let body = &mut order.request.authorization.body;
+    (body.order_tag, body.expiry_ms) = (Digest([number; 32]), body.expiry_ms - 53_000);
+    let digest = fixture.network.compute_order_digest(&order);
+    order.request.authorization.signature = derive_test_keys(FAULTY_CLIENT).signing_key.sign(&digest);
+    fixture.send_to_coordinator(1, &order);
+    order
 }
 
 #[track_caller]
@@ -86,11 +104,48 @@ fn keep_the_best_quote_of_a_dealer_whose_only_note_a_failed_venue_holds() {
     check_best_quote_wins(&mut fixture, "a");
 }
 
+#[test]
+fn keep_the_notes_of_a_slow_certified_trade_whose_order_has_no_time_for_a_repeat() {
+    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    let fundings = create_fundings(&mut fixture, 1);
+    let slow_nodes = fixture.network.configuration.venues[0].instruction_nodes;
+    slow_nodes.iter().for_each(|node| fixture.simulation.pause_node(*node));
+    start_order(&mut fixture, "a", 0, Some(5_000));
+    fixture.run_for(200);
+    let order = send_other_order(&mut fixture, 0, &fundings[0]);
+    (2..5).for_each(|index| request_and_award(&mut fixture, &order, get_decision_node(1, index)));
+    fixture.run_for(2_600);
+
+    slow_nodes.iter().for_each(|node| fixture.simulation.resume_node(*node));
+
+    check_best_quote_wins(&mut fixture, "a");
+    assert_eq!(fixture.count_refusals(), 0);
+}
+
+#[test]
+#[should_panic(expected = "a worse quote has won order a")]
+fn keep_the_best_quote_of_a_dealer_most_of_whose_holding_a_failed_venue_has_certified() {
+    let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
+    fixture.deposit_notes(CLIENT, "USD", &[7 * MILLION; 2]);
+    start_order(&mut fixture, "first", 0, None);
+    check_best_quote_wins(&mut fixture, "first");
+    let failed_nodes = fixture.network.configuration.venues[1].instruction_nodes;
+    failed_nodes.iter().for_each(|node| fixture.simulation.crash_node(*node));
+
+    for (order_id, venue) in [("stuck", 1), ("a", 0)] {
+        set_venues(&mut fixture, CLIENT, &[venue]).unwrap();
+        fixture.start_order(&create_order(order_id, 6 * MILLION, Mode::Proven));
+        fixture.run_for(3_000);
+    }
+
+    check_best_quote_wins(&mut fixture, "a");
+}
+
 /// Returns the winners of six orders at venue 0, while orders at venue 1 compete for the best dealer's only note.
 fn list_winners(is_coordinator_slow: bool) -> Vec<Option<MemberId>> {
     let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
     fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
-    fixture.deposit_notes(DEALERS[0], "USD", &[MILLION; 40]);
+    let fundings = create_fundings(&mut fixture, 24);
     let coordinator = get_decision_node(0, 0);
     let messages = hold_messages(&mut fixture, move |sender, envelope| {
         is_coordinator_slow
@@ -98,13 +153,13 @@ fn list_winners(is_coordinator_slow: bool) -> Vec<Option<MemberId>> {
             && [*sender, envelope.peer].contains(&coordinator)
     });
     // Each message between the coordinator and its peers takes up to 800 ms.
-    for round in 0..24 {
+    for (round, funding) in (0..).zip(&fundings) {
         if round % 4 == 0 {
             start_order(&mut fixture, &format!("slow-{}", round / 4), 0, Some(15_000));
         }
         fixture.run_for(100);
-        start_rivals_order(&mut fixture, &format!("other-{round}"));
-        fixture.run_for(600);
+        send_other_order(&mut fixture, round, funding);
+        fixture.run_for(700);
         let delayed = messages.take();
         delayed.into_iter().for_each(|(sender, envelope)| fixture.simulation.send_message(sender, envelope));
     }
@@ -128,7 +183,7 @@ fn keep_the_best_quote_of_a_dealer_whose_note_other_orders_take_from_a_slow_coor
 #[test]
 fn keep_the_best_quote_of_a_dealer_whose_note_another_order_takes_from_an_isolated_coordinator() {
     let mut fixture = Fixture::with_instruction_nodes(1).fund_members();
-    fixture.deposit_notes(DEALERS[0], "USD", &[MILLION]);
+    let fundings = create_fundings(&mut fixture, 1);
     let coordinator = get_decision_node(0, 0);
     hold_messages(&mut fixture, move |sender, envelope| {
         envelope.channel == Channel::DecisionPeer && [*sender, envelope.peer].contains(&coordinator)
@@ -136,9 +191,10 @@ fn keep_the_best_quote_of_a_dealer_whose_note_another_order_takes_from_an_isolat
     start_order(&mut fixture, "a", 0, Some(14_000));
     fixture.run_for(100);
 
-    start_rivals_order(&mut fixture, "other");
+    send_other_order(&mut fixture, 0, &fundings[0]);
 
-    ["a", "other"].into_iter().for_each(|order_id| check_best_quote_wins(&mut fixture, order_id));
+    check_best_quote_wins(&mut fixture, "a");
+    assert_eq!((fixture.count_trades(), fixture.count_refusals()), (2, 1));
 }
 
 #[test]
@@ -159,9 +215,8 @@ fn keep_quoting_to_a_client_whose_awards_have_failed_at_every_member_of_a_venue(
     check_best_quote_wins(&mut fixture, "later");
 }
 
-/// Another gateway's orders delay every funding of both dealers, and the rival recovers first.
-#[test]
-fn keep_the_best_quote_of_a_dealer_whose_fundings_are_as_late_as_its_rivals() {
+/// Another gateway's orders delay every funding of both dealers. The rival recovers after 11 s, and the best after `delay_ms`.
+fn check_best_quote_of_saturated_dealer_wins(delay_ms: u64) {
     let (mut fixture, gateways) = (Fixture::new_funded(1), DEALERS.map(get_gateway));
     fixture.deposit_notes(CLIENT, "USD", &[MILLION; 8]);
     hold_messages(&mut fixture, move |sender, envelope| {
@@ -174,9 +229,20 @@ fn keep_the_best_quote_of_a_dealer_whose_fundings_are_as_late_as_its_rivals() {
     let fundings = hold_messages(&mut fixture, move |sender, envelope| {
         *sender == gateways[1] && matches!(envelope.decode(), Ok(ToVenue::Fundings(_)))
     });
-    fixture.run_for(8_000);
+    fixture.run_for(delay_ms - 11_000);
 
     release_messages(&mut fixture, &fundings);
 
     check_best_quote_wins(&mut fixture, "a");
+}
+
+#[test]
+fn keep_the_best_quote_of_a_dealer_whose_fundings_are_as_late_as_its_rivals() {
+    check_best_quote_of_saturated_dealer_wins(19_000);
+}
+
+#[test]
+#[should_panic(expected = "a worse quote has won order a")]
+fn keep_the_best_quote_of_a_saturated_dealer_that_funds_only_after_the_last_attempt() {
+    check_best_quote_of_saturated_dealer_wins(25_000);
 }
