@@ -9,7 +9,9 @@
 **Failed first.** The same wait for a program that does not reconnect. Its repeat discarded a rival's timely quote, and `trade_on_the_first_quote_if_a_rivals_program_never_reconnects_to_its_restarted_gateway` failed.
 A decision node now reports whether the dealer's gateway runs, so a gateway sends heartbeats even if all its programs are absent.
 
-**Cost.** On virtual time with a T of 1 s, the first order of a real outage takes 7.35 s instead of under 4.5 s, and asks its dealers twice. Five tests changed their bounds or counts for that.
+It also applied under every quote timeout, and a test was changed to pass. A model reviewer showed that the second auction then adds a whole T. The wait now applies only up to a T of 2.5 s, and that test is restored.
+
+**Cost.** On virtual time with a T of 1 s, the first order of a real outage takes 7.35 s instead of under 4.5 s, and asks its dealers twice. Four tests changed their bounds or counts for that.
 
 **Remains.** Any wait ends, so a longer pause still loses: `keep_the_best_quote_if_its_gateway_pauses_beyond_the_longest_extension` now pauses for 9 s.
 

@@ -65,4 +65,4 @@ Two liars can now delay an order until its last 2T + 13 s.
 ## Changed tests
 
 The tests that required an exclusion now require that every order asks the dealer, with exact counts of its auctions. Two tests of `missing_notes.rs` differed only in how the notes
-were missing, which no longer matters, and are dropped. `exclude_a_client_that_revokes_every_slow_match` now requires the opposite, since a correct client's cancellation does the same.
+were missing, which no longer matters, and are dropped. What a modified dealer or client gains is kept as two expected failures: `limit_the_awards_of_a_dealer_that_signs_a_shortfall_for_each` and `exclude_a_client_that_revokes_every_slow_match`.

@@ -78,11 +78,16 @@ fn find_quorum<T: Copy>(
     Some(venues.find(|reports| reports.len() >= DECISION_QUORUM)?.iter().map(|(_, value)| *value).collect())
 }
 
-/// A silence counts from the last heartbeat, after which the gateway may have run for another interval.
+/// Returns whether a second auction can wait for the dealer within [`MAX_OUTAGE_MS`].
 ///
-/// A missing program gets no repeat, which would discard its rivals' quotes each time a gateway restarts without it.
+/// A missing program gets none, which would discard its rivals' quotes each time a gateway restarts without it.
+fn allows_repeat(silence: SilentDealer, quote_timeout_ms: u64) -> bool {
+    !silence.is_gateway_running && MAX_WAIT_MS + WAIVER_MARGIN_MS + quote_timeout_ms <= MAX_OUTAGE_MS
+}
+
+/// A silence counts from the last heartbeat, after which the gateway may have run for another interval.
 fn is_outage_long(silence: SilentDealer, quote_timeout_ms: u64) -> bool {
-    let max_outage_ms = if silence.is_gateway_running { MAX_WAIT_MS } else { MAX_OUTAGE_MS };
+    let max_outage_ms = if allows_repeat(silence, quote_timeout_ms) { MAX_OUTAGE_MS } else { MAX_WAIT_MS };
     silence.duration_ms >= quote_timeout_ms + max_outage_ms + HEARTBEAT_INTERVAL_MS
 }
 
@@ -222,7 +227,8 @@ impl DealerHealth {
             let last_waiver_ms = wait.expiry_ms.saturating_sub(SETTLEMENT_RESERVE_MS);
             match is_outage_long(silence, wait.quote_timeout_ms) {
                 true => Some(0),
-                false => (wait.is_last_attempt || silence.is_gateway_running).then_some(last_waiver_ms),
+                false => (wait.is_last_attempt || !allows_repeat(silence, wait.quote_timeout_ms))
+                    .then_some(last_waiver_ms),
             }
         } else if !wait.is_confirmed || wait.is_halted {
             None

@@ -240,6 +240,15 @@ fn keep_the_best_quote_of_a_dealer_that_has_signed_shortfalls_for_earlier_orders
 }
 
 #[test]
+#[should_panic(expected = "the dealer has had a last look at every order")]
+fn limit_the_awards_of_a_dealer_that_signs_a_shortfall_for_each() {
+    let mut fixture = Fixture::new_funded(5);
+    fixture.modify_dealer(DEALERS[1], |_| {}, |_| AwardAnswer::Shortfall);
+
+    assert!(trade_with_rival(&mut fixture, 7).contains(&0), "the dealer has had a last look at every order");
+}
+
+#[test]
 fn exclude_no_dealer_that_sells_out() {
     let mut fixture = Fixture::new(6);
     fixture.deposit_notes(CLIENT, "USD", &[11 * MILLION; 16]);

@@ -160,7 +160,7 @@ fn wait_only_once_for_a_silent_gateway() {
 
     let latencies_ms = ["a", "b", "c"].map(|order_id| measure_trade_ms(&mut fixture, order_id, DEALERS[0]));
 
-    assert!(latencies_ms[0] < 8_500 && latencies_ms[1].max(latencies_ms[2]) < 1_300, "{latencies_ms:?}");
+    assert!(latencies_ms[0] < 7_500 && latencies_ms[1].max(latencies_ms[2]) < 1_300, "{latencies_ms:?}");
 }
 
 /// Checks that an order at `dealers` trades in its first attempt, at most 3 s after the quote timeout.
@@ -178,11 +178,10 @@ fn check_first_attempt_trades(fixture: &mut Fixture, dealers: &[&str]) {
 }
 
 #[test]
-fn trade_in_the_first_attempt_beside_a_gateway_that_stopped_four_seconds_ago_at_any_quote_timeout() {
+fn trade_in_the_first_attempt_beside_a_stopped_gateway_at_any_quote_timeout() {
     for quote_timeout_ms in [2_700, 2_900, 4_000, 6_000, 10_000, 30_000] {
         let mut fixture = Fixture::with_quote_timeout(4, quote_timeout_ms).fund_members();
         fixture.simulation.pause_node(get_gateway(DEALERS[1]));
-        fixture.run_for(4_000);
 
         check_first_attempt_trades(&mut fixture, &DEALERS);
     }

@@ -361,3 +361,14 @@ fn keep_quoting_to_a_client_that_cancels_every_slow_match() {
     assert_eq!(fixture.count_refusals(), 8);
     check_best_quote_wins(&mut fixture);
 }
+
+#[test]
+#[should_panic(expected = "the dealer still quotes to the client")]
+fn exclude_a_client_that_revokes_every_slow_match() {
+    let mut fixture = Fixture::new_funded(4);
+
+    (0..8).for_each(|index| cancel_slow_match(&mut fixture, index));
+
+    assert!(fixture.count_refusals() >= 3);
+    assert!(fixture.count_refusals() < 8, "the dealer still quotes to the client");
+}
