@@ -7,7 +7,7 @@ And of two limits on a half-closed connection, the second got 409, so the looser
 such a time as an upper bound, which had to follow the effect of the last change. That proves no order, and it refused requests that did follow.
 
 **Fix.** The front end reads up to 16 KiB ahead, and keeps each read's time. If the input had ended before the read, as after a pause, `TCP_INFO` gives the age of the last data,
-to within a tick. The rule for upper bounds is deleted.
+to within a tick, so such a request can look up to 20 ms later than it was. The rule for upper bounds is deleted.
 
 **Cost.** One `getsockopt` for each read, and up to 20 KiB for a connection that pipelines. Requests that one connection sends while the process is paused still share the time of the last.
 

@@ -49,6 +49,8 @@ an error can only make a request look older.
 
 - In a takeover, the clock loses the delay of one entry's replication. Continuing from the session's start instead would lose the election too, and refuse a sequential writer.
 - In a restart, it loses the time since the last entry. A retry that began while the gateway was down is then refused if its control was changed shortly before the stop.
+  A model tester showed that this also cancelled fresh Python orders, so an order's age now counts from its first attempt that connected.
 - A disk that finds a later copy of the controls has lost changes, so it refuses every change from before its start. Until it has read the copies, such a change waits.
+  If it has missed a use of the kill switch, it also stops the orders from before its start, which the same tester saw trade.
 
 **Limits.** A request that a proxy delays looks fresh. So does a retry that states no age, except that of an order which had reached a starting gateway.

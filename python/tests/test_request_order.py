@@ -145,6 +145,8 @@ def test_keep_a_kill_switch_against_an_earlier_pipelined_request_whose_connectio
     with send_requests(sandbox, poll) as connection:
         client.get_controls()
         connection.sendall(encode_requests(sandbox, ("PUT", KILL_SWITCH, {"is_on": False})))
+        # A request that is still unread at the close is dated only to within the kernel's tick.
+        time.sleep(0.1)
         client.set_kill_switch(is_on=True)
         connection.shutdown(socket.SHUT_WR)
         statuses = list_statuses(connection)

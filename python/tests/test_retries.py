@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import httpx
 import pytest
 
 from vireo import ApiError, Client
@@ -46,6 +47,23 @@ def test_repeat_a_request_that_a_proxy_could_not_forward():
     responses = [(502, b"Bad Gateway"), (504, b"Gateway Timeout"), (200, EMPTY_PAGE)]
     with connect_to_script(lambda: responses.pop(0)) as client:
         assert client.list_members() == []
+
+
+def test_count_the_age_of_an_order_from_its_first_attempt_that_connected(monkeypatch):
+    errors, ages_ms = [httpx.ConnectError("refused"), httpx.ReadError("reset"), None], []
+
+    def send_request(_, method, url, headers, **options):
+        ages_ms.append(int(headers["Vireo-Age-Ms"]))
+        if error := errors.pop(0):
+            raise error
+        return httpx.Response(422, json={"error": {"code": "refused", "message": "kill switch"}})
+
+    monkeypatch.setattr(httpx.Client, "request", send_request)
+    with Client("http://127.0.0.1:1", "token") as client, pytest.raises(ApiError):
+        client.submit_order("A1", [])
+
+    assert ages_ms[:2] == [0, 0]
+    assert ages_ms[2] > 0
 
 
 def test_queue_no_request_behind_those_in_progress():

@@ -539,10 +539,9 @@ class Client:
     def _send_request(
         self, method: str, path: str, body: object = None, parameters: dict[str, Any] | None = None
     ) -> Any:
-        # A repeat must not undo a later control, kill switch or cancellation.
-        start_time = None if method == "GET" else time.monotonic()
+        age = None if method == "GET" else _RequestAge(None if method == "POST" else time.monotonic())
         return retry_operation(
-            lambda: self._send_once(method, path, body, parameters, start_time), self._retry_timeout_s
+            lambda: self._send_once(method, path, body, parameters, age), self._retry_timeout_s
         )
 
     def _send_once(
@@ -551,17 +550,22 @@ class Client:
         path: str,
         body: object,
         parameters: dict[str, Any] | None,
-        start_time: float | None = None,
+        age: "_RequestAge | None" = None,
     ) -> Any:
         state = self._get_process_state()
 
         def send_to_replica(url: str) -> httpx.Response:
-            headers = {}
-            if start_time is not None:
-                headers["Vireo-Age-Ms"] = str(int((time.monotonic() - start_time) * 1000))
+            headers, send_time = {}, time.monotonic()
+            if age is not None:
+                if age.start_time is None:
+                    age.start_time = send_time
+                headers["Vireo-Age-Ms"] = str(int((send_time - age.start_time) * 1000))
             try:
                 return state.http.request(method, url + path, json=body, params=parameters, headers=headers)
             except _CONNECTION_ERRORS as error:
+                is_unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+                if is_unsent and method == "POST" and age is not None and age.start_time == send_time:
+                    age.start_time = None
                 if certificate_error := _find_certificate_error(error):
                     raise certificate_error from None
                 raise UnreachableError(
@@ -572,6 +576,14 @@ class Client:
         if not response.is_success:
             raise ApiError.from_response(response.status_code, response.content)
         return response.json()
+
+
+@dataclass
+class _RequestAge:
+    """Keeps a repeat from undoing a later control, kill switch or cancellation."""
+
+    start_time: float | None
+    """That of the call for a control, and that of the first attempt that connected for an order."""
 
 
 def _probe_url(http: httpx.Client, url: str, timeout_s: float) -> bool:

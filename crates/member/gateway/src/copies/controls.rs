@@ -149,6 +149,7 @@ impl Context {
             self.save_kill_switch_end(key, end_ms.max(own_end_ms.unwrap_or(0)));
         }
         let (copies, mut changed_accounts) = (&mut self.copies.controls, Vec::new());
+        let mut stopped_accounts = Vec::new();
         let mut own_controls = self.accounts.list_controls();
         for key in BTreeSet::from_iter(
             own_controls.keys().chain(copied_controls.keys()).chain(missed_ends_ms.keys()).copied(),
@@ -177,6 +178,9 @@ impl Context {
                 if is_on_in_copy {
                     held_orders.cancel_marked_orders();
                 }
+                if is_on_in_copy || missed_ends_ms.contains_key(&key) {
+                    stopped_accounts.push((account, is_on_in_copy));
+                }
                 changed_accounts.extend((has_been_on || copy != own).then_some((account, has_been_on)));
             }
             if copy != own {
@@ -190,6 +194,9 @@ impl Context {
             _ => Reply::Controls(self.accounts[account].controls.clone()),
         });
         self.log.append_change(self.copies.create_log_record());
+        for (account, was_on_at_start) in stopped_accounts {
+            self.mark_missed_kill_switch(account, was_on_at_start);
+        }
         changed_accounts
     }
 }

@@ -107,6 +107,11 @@ impl ControlOrder {
         self.changes.get(account)?.get(control)
     }
 
+    /// Returns the latest arrival of a call that has replaced `setting`.
+    pub fn get_arrival_us(&self, account: &PublicKey, setting: Setting) -> Option<u64> {
+        self.get_change(account, &Control::Whole(setting)).map(|change| change.arrival_us)
+    }
+
     /// Returns whether `arrival_us` follows that of every call that has replaced `setting`.
     pub fn is_latest(&self, account: &PublicKey, setting: Setting, arrival_us: u64) -> bool {
         (self.get_change(account, &Control::Whole(setting)))

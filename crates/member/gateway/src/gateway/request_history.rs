@@ -11,7 +11,12 @@ use super::{
     control_order::{Change, Control, ControlOrder},
     waiting_orders::{OrderRecord, WaitingOrders},
 };
-use crate::{api::Arrival, context::Context, log::LogRecord};
+use crate::{
+    accounts::AccountIndex,
+    api::{Arrival, Setting},
+    context::Context,
+    log::LogRecord,
+};
 
 /// Converts the times of a process's arrival clock to the log's clock.
 #[derive(Clone, Copy)]
@@ -67,6 +72,16 @@ impl Context {
     pub(super) fn save_request_record(&mut self, record: RequestRecord) {
         self.log.append_change(LogRecord::Request(record.clone()));
         self.requests.apply_record(record);
+    }
+
+    /// Stops the orders from before the start, since a later disk has had the kill switch on. If it `was_on_at_start`, that
+    /// includes the orders until an "off" that this disk has taken.
+    pub fn mark_missed_kill_switch(&mut self, account: AccountIndex, was_on_at_start: bool) {
+        let key = self.accounts[account].keys.get_account();
+        let off_us =
+            self.requests.controls.get_arrival_us(&key, Setting::KillSwitch).filter(|_| was_on_at_start);
+        let end_us = self.log_clock.get_start_us().max(off_us.unwrap_or(0));
+        self.save_order_record(account, OrderRecord::KillSwitchWasOn(end_us));
     }
 
     /// Makes each change of a control from before the start a conflict, since a copy has shown that a later disk existed.

@@ -381,6 +381,34 @@ fn trade_no_repeated_order_that_was_stopped_between_its_first_attempt_and_a_take
 }
 
 #[test]
+fn trade_no_repeated_order_that_the_kill_switch_of_a_lost_disk_has_stopped() {
+    let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
+    stop_with_kill_switch(&mut fixture, &order);
+    fixture.simulation.wipe_node(get_gateway(CLIENT));
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    fixture.get_balances(CLIENT);
+
+    let call = Call::SubmitOrder { member: parse_member(CLIENT), order: order.clone() };
+    send_aged_call(&mut fixture, 5_000, call).unwrap();
+
+    check_failure(&mut fixture, &order, Failure::Cancelled);
+}
+
+#[test]
+#[should_panic(expected = "a change that followed the last one is refused")]
+fn apply_a_change_that_began_while_the_gateway_was_down() {
+    let mut fixture = Fixture::new_funded(1);
+    fixture.send_call(CLIENT, create_limits_call(1)).unwrap();
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(10_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+
+    let result = send_aged_call(&mut fixture, 9_000, create_limits_call(2));
+
+    assert!(result.is_ok(), "a change that followed the last one is refused");
+}
+
+#[test]
 fn forget_an_announced_order_that_is_never_submitted() {
     let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
     set_settlement_nodes_stopped(&mut fixture, true);
