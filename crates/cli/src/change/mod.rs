@@ -129,11 +129,9 @@ fn describe_member(change: &Change, read_market: impl FnOnce() -> Option<Market>
 pub fn save_changes(network: &NetworkFiles) -> Result<()> {
     let NetworkFiles { layout, configuration, .. } = network;
     write_changes(&layout.get_genesis_file().with_file_name(CHANGES_FILE), configuration)?;
-    // `endpoints.json` has the REST address and the token of each issuer's current node.
-    if configuration
-        .issuers
-        .iter()
-        .any(|&account| configuration.get_accounts().get_issuer_revision(account) > 0)
+    // `endpoints.json` has the REST address and the token of each issuer's current node. A recovery can discard a replacement.
+    let is_replaced = |&account| configuration.get_accounts().get_issuer_revision(account) > 0;
+    if configuration.issuers.iter().any(is_replaced) || configuration.list_lossy_recoveries().next().is_some()
     {
         Endpoints::refresh_file(layout)?;
     }

@@ -93,6 +93,19 @@ fn list_field(page: &Value, field: &str) -> Vec<Value> {
     page["items"].as_array().unwrap().iter().map(|item| item[field].clone()).collect()
 }
 
+/// Gives the issuer another node's URL, as a discarded replacement of its key does, and checks that `change list` restores it.
+fn check_issuer_endpoint_refresh(test: &TestNetwork) {
+    let read_endpoints = || serde_json::from_str::<Value>(&test.read_file("net/endpoints.json")).unwrap();
+    let mut endpoints = read_endpoints();
+    let expected_issuers = endpoints["issuers"].clone();
+    endpoints["issuers"][0]["rest_url"] = endpoints["gateways"][0]["rest_url"].clone();
+    std::fs::write(test.get_path("net/endpoints.json"), endpoints.to_string()).unwrap();
+
+    test.run_vireo("change list");
+
+    assert_eq!(read_endpoints()["issuers"], expected_issuers);
+}
+
 #[test]
 fn refuse_exactly_the_positions_that_a_recovery_has_discarded() {
     let directory = TestDirectory::for_member("client-1");
@@ -137,6 +150,7 @@ fn refuse_exactly_the_positions_that_a_recovery_has_discarded() {
     other_names.iter().for_each(|name| test.network.kill_node(name).unwrap());
     other_names.iter().for_each(|name| test.delete_data(name));
     let test = test.restart_network();
+    check_issuer_endpoint_refresh(&test);
 
     // The new history then has as many events and movements as the discarded one.
     let height = [submit_deposit(&test, "new-1"), submit_deposit(&test, "new-2")][1];
