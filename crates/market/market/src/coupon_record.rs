@@ -203,6 +203,8 @@ impl Market {
         let mut versions = superseded.iter().map(|terms| &terms.instrument).chain([instrument]);
         let terms =
             versions.rfind(|version| is_priced_under(version)).unwrap_or(instrument).get_bond_terms()?;
+        // Terms without coupons have detached none, so the current ones decide.
+        let terms = if Schedule::new(terms).is_some() { terms } else { current_terms };
         Some(PricedCoupons {
             id: &instrument.id,
             current_terms,

@@ -79,6 +79,24 @@ fn settle_a_trade_whose_coupon_a_market_change_has_moved_to_the_seller() {
 }
 
 #[test]
+fn settle_a_trade_in_a_bond_that_was_listed_without_its_coupons() {
+    let mut fixture = create_fixture(1);
+    let terms = fixture.get_bond().get_bond_terms().unwrap().clone();
+    correct_bond(&mut fixture, |bond| {
+        (bond.coupon_frequency, bond.coupon_percent) = (CouponFrequency::Zero, Default::default());
+        bond.ex_dividend_days = 0;
+    });
+    fixture.run_for(12_000);
+    assert_eq!(fixture.book_trade("order", Side::Buy, MILLION, 1).lines[0].accrued, 0);
+
+    correct_bond(&mut fixture, |bond| *bond = terms);
+    fixture.roll_date(VALUE_DATE);
+    fixture.run_for(TWO_PASSES_MS);
+
+    assert_eq!(fixture.get_balance(CLIENT, BOND_ID)[0], MILLION);
+}
+
+#[test]
 fn settle_a_trade_without_its_coupon_only_once_a_postponed_record_time_has_passed() {
     let mut fixture = create_fixture(2);
     announce_coupon(&mut fixture);
