@@ -45,7 +45,7 @@ Only the first and the last were built.
 
 **Invariant.** Every time that orders a request is on the log's clock, and is logged with its change. Each entry has a reading. A process continues the last reading from the instant at
 which its own replica received that entry, which Raft's log records in memory. The entry was written before that instant, so the clock can lose time but never gain it, and
-an error can only make a request look older.
+an error of that clock can only make a request look older. The arrival of a request that is unread when its connection closes is known only in kernel ticks, and can look up to 20 ms newer.
 
 - In a takeover, the clock loses the delay of one entry's replication. Continuing from the session's start instead would lose the election too, and refuse a sequential writer.
 - In a restart, it loses the time since the last entry. A retry that began while the gateway was down is then refused if its control was changed shortly before the stop.

@@ -116,6 +116,25 @@ fn toggle_kill_switch(fixture: &mut Fixture) {
 }
 
 #[test]
+#[should_panic(expected = "an order from 0 ms before the end has traded")]
+fn start_no_order_from_the_last_millisecond_of_a_kill_switch() {
+    for lead_ms in [1, 0] {
+        let mut fixture = Fixture::new_funded(1);
+        fixture.simulation.conditions.message_delay_ms = 1..=1;
+        turn_kill_switch_on(&mut fixture);
+        let end_ms = fixture.simulation.get_time_ms() + 1;
+        let order = NewOrder { received_unix_ms: Some(end_ms - lead_ms), ..receive_order(&fixture, "a") };
+        let call = Call::SetKillSwitch { member: parse_member(CLIENT), is_on: false };
+        fixture.send_call(CLIENT, call).unwrap();
+
+        fixture.submit_order(&order).unwrap();
+        fixture.run_for(10_000);
+
+        assert_eq!(fixture.count_trades(), 0, "an order from {lead_ms} ms before the end has traded");
+    }
+}
+
+#[test]
 fn start_no_unannounced_order_from_before_the_end_of_a_kill_switch() {
     for (has_checkpoint, has_restart) in [(false, false), (false, true), (true, true)] {
         let mut fixture = Fixture::new_funded(1);

@@ -409,6 +409,25 @@ fn apply_a_change_that_began_while_the_gateway_was_down() {
 }
 
 #[test]
+#[should_panic(expected = "the earlier call has no effect")]
+fn apply_a_change_that_began_while_the_gateway_was_down_in_a_halt() {
+    let mut fixture = Fixture::new_funded(1);
+    set_settlement_nodes_stopped(&mut fixture, true);
+    fixture.simulation.crash_node(get_gateway(CLIENT));
+    fixture.run_for(10_000);
+    fixture.simulation.restart_node(get_gateway(CLIENT));
+    let now = read_arrival(&mut fixture);
+    let earlier = Arrival { time_us: now.time_us - 9_000_000, ..now };
+
+    let call_id = fixture.start_call(CLIENT, add_date(earlier, create_limits_call(2)));
+    fixture.run_for(15_000);
+    let reply = fixture.take_reply(call_id);
+    fixture.send_call(CLIENT, create_limits_call(3)).unwrap();
+
+    assert!(matches!(reply, Some(Ok(_))), "the earlier call has no effect");
+}
+
+#[test]
 fn forget_an_announced_order_that_is_never_submitted() {
     let (mut fixture, order) = (Fixture::new_funded(1), create_short_lived_order("A1"));
     set_settlement_nodes_stopped(&mut fixture, true);
