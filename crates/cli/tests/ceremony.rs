@@ -27,6 +27,7 @@ use walkdir::WalkDir;
 
 use self::support::{EXECUTABLE, RunDirectory};
 
+const FIRST_PORT: u16 = 7000;
 const INSTRUMENTS: &str = "instrument_id,kind,currency,base_currency,coupon_percent,coupon_frequency,day_count,\
                            issue_date,maturity_date\nEURUSD,fx,USD,EUR,,,,,\n";
 const BUILD_MARKET: &str = "ceremony build-market --instruments instruments.csv";
@@ -44,7 +45,12 @@ struct Firm {
 impl Firm {
     fn new(directory: PathBuf) -> Self {
         fs::create_dir_all(&directory).unwrap();
-        Self { directory, executable: EXECUTABLE.into(), host: generate_loopback_host(), next_port: 7000 }
+        Self {
+            directory,
+            executable: EXECUTABLE.into(),
+            host: generate_loopback_host(),
+            next_port: FIRST_PORT,
+        }
     }
 
     fn spawn_command(&self, arguments: &str) -> Child {
@@ -92,7 +98,7 @@ impl Drop for Firm {
     }
 }
 
-/// Returns an address that no other test uses, so that any port is free on it.
+/// Returns an address that no other test uses, so that only a listener on all addresses can have taken one of its ports.
 fn generate_loopback_host() -> String {
     let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
     format!("127.{second}.{third}.{fourth}")
@@ -313,11 +319,10 @@ fn measure_and_check_a_test_network_on_several_hosts() {
     let driver = Firm::new(root.path().to_owned());
     let hosts = [(); 3].map(|()| generate_loopback_host());
     let hosts_file = format!(
-        "first_port = {}\n\
+        "first_port = {FIRST_PORT}\n\
          [[groups]]\nhosts = {:?}\nnodes = ['settlement']\nworker_thread_count = 2\n\
          [[groups]]\nhosts = {:?}\nnodes = ['decision', 'instruction', 'gateway', 'issuer', 'challenger']\n\
          worker_thread_count = 2\n",
-        rand::random_range(2_000..6_000),
         &hosts[..2],
         &hosts[2..],
     );
