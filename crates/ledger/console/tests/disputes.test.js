@@ -38,6 +38,8 @@ const DEFENCE = /Claim defended.*100 to the venue/;
 const REJECTION = /Claim rejected.*1,000 to the challenger/;
 /** The bonds of 40 defences, which are twice as many disputes as the list holds. */
 const DISPLACING_BOND = 4000;
+/** Random keys assign the clients to the two venues, and venue 0 needs some. */
+const CLIENT_COUNT = 64;
 
 after(releaseResources);
 
@@ -46,7 +48,10 @@ after(releaseResources);
  * @param {TestContext} context
  */
 async function startReplay(context) {
-  await generateWorkload("--rate 50 --seconds 120 --challenge-window-ms 10000 --response-window-ms 10000");
+  await generateWorkload(
+    "--rate 50 --seconds 120 --challenge-window-ms 10000 --response-window-ms 10000",
+    CLIENT_COUNT,
+  );
   await appendFile(join(directory, "workload/scenario.toml"), SCENARIO);
   const replay = spawn(executable, "replay workload --output output".split(" "), { cwd: directory });
   const exit = once(replay, "exit");

@@ -66,8 +66,8 @@ export async function submitQuery(page, query) {
 }
 
 /** @param {string} options */
-export function generateWorkload(options) {
-  return runVireo(`workload generate workload --dealers 3 --clients 4 --instruments 5 ${options}`);
+export function generateWorkload(options, clientCount = 4) {
+  return runVireo(`workload generate workload --dealers 3 --clients ${clientCount} --instruments 5 ${options}`);
 }
 
 export async function releaseResources() {
