@@ -196,6 +196,8 @@ mod tests {
         input.stream.readable().await.unwrap();
         sleep(Duration::from_secs(1)).await;
         let change_us = read_arrival_clock().time_us;
+        // The timestamp of the end of input must follow `change_us` by more than the error of its conversion.
+        sleep(Duration::from_millis(50)).await;
 
         peer.shutdown(Shutdown::Write).unwrap();
         input.run_until_closed(Duration::from_secs(60), std::future::pending::<()>()).await;
