@@ -6,3 +6,12 @@
 That order expires with a lifetime of 3 s, and trades if it starts a minute later. With lifetimes from 5 to 30 s it does not expire, so the test is narrower than the seed was.
 
 Of 1,000 new seeds, from 9300000, one fails: 9300941 ends a tradable order as `quote_timeout`. Its expected failure depends on that seed until the cause is traced.
+
+## Two more seeds
+
+Any change of timing reschedules a seed, so no expected failure names one any more. Both causes are known issues with directed tests.
+
+- **9504034** expired a tradable order. A halt used up three attempts, and a late block kept the fourth from waiving a dealer that misfunded each award. The fifth waived it, but only its lying coordinator got the waiver.
+  The other members learn of it from a poll 400 ms later, and may award the rival for 500 ms. Ledger time had gained the difference. Sending each waiver to all members would make seven close each such auction under overload, and was not tried.
+- **9403709** gave `quote_timeout` to an order whose only dealer sold out 80 ms after its waiver. The award had waited for notes of a trade that was certified before a halt.
+  That trade did not count as spent, and an early shortfall would have been wrong had it failed.

@@ -175,6 +175,9 @@ impl Dealers {
                         Some(&inputs[..]).filter(|inputs| !inputs.is_empty()),
                     )
                 }),
+                FundingAction::LogRenewal { dealer, attempts } => {
+                    attempts.into_iter().for_each(|digest| self.log_renewal(context, (digest, dealer)))
+                }
                 FundingAction::Distrust(pair) => self.client_limits.distrust_client(pair),
                 // The venue's reports may not have reached a gateway without its lease.
                 FundingAction::CountFailedMatch(..) if self.is_fenced => {}

@@ -106,6 +106,8 @@ pub(super) enum Ending {
 pub(super) enum FundingAction {
     /// Signs a funded quote on `inputs` for each attempt, or a shortfall if `inputs` is empty.
     Sign { dealer: AccountIndex, attempts: SmallVec<[Digest; 1]>, inputs: Vec<GroupId> },
+    /// The fundings of `attempts` hold their notes again, which a later funding may have held in between.
+    LogRenewal { dealer: AccountIndex, attempts: SmallVec<[Digest; 1]> },
     /// A certified trade has not reached the ledger.
     Distrust(Pair),
     /// The member has made the dealer hold notes for the client without a trade.
@@ -169,6 +171,20 @@ impl Reservation {
     fn restore_inputs(&self, accounts: &mut Accounts, id: ReservationId) -> bool {
         let allocator = accounts.update_allocator(self.pair.0);
         allocator.restore_reservation(Holder::Quote(id), &list_needs(&self.legs), &self.inputs)
+    }
+
+    /// Holds the released inputs again, if they are free.
+    fn renew_inputs(
+        &self,
+        accounts: &mut Accounts,
+        id: ReservationId,
+        actions: &mut Vec<FundingAction>,
+    ) -> bool {
+        let is_renewed = self.restore_inputs(accounts, id);
+        if is_renewed {
+            actions.push(FundingAction::LogRenewal { dealer: self.pair.0, attempts: self.attempts.clone() });
+        }
+        is_renewed
     }
 }
 
@@ -346,7 +362,9 @@ impl Reservations {
         let Some(reservation) = self.reservations.get_mut(&id) else { return false };
         let is_renewed = match reservation.hold {
             Hold::Uncertified { .. } => is_new_member,
-            Hold::Preempted { .. } | Hold::Released if !reservation.restore_inputs(accounts, id) => {
+            Hold::Preempted { .. } | Hold::Released
+                if !reservation.renew_inputs(accounts, id, &mut self.actions) =>
+            {
                 return !accounts[reservation.pair.0].get_funds().are_on_ledger(&reservation.inputs);
             }
             Hold::Preempted { .. } | Hold::Released => true,
@@ -366,10 +384,10 @@ impl Reservations {
         let Some(reservation) = self.reservations.get_mut(&id) else { return };
         match reservation.hold {
             Hold::Waiting { .. } | Hold::Certified { .. } => return,
-            Hold::Preempted { .. } if !reservation.restore_inputs(accounts, id) => {
+            Hold::Preempted { .. } if !reservation.renew_inputs(accounts, id, &mut self.actions) => {
                 return reservation.hold = Hold::Released;
             }
-            Hold::Released if !reservation.restore_inputs(accounts, id) => return,
+            Hold::Released if !reservation.renew_inputs(accounts, id, &mut self.actions) => return,
             _ => reservation.hold = Hold::Certified { since: self.time, has_blocked: false },
         }
         if is_expected {

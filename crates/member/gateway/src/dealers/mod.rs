@@ -67,6 +67,8 @@ pub(crate) struct Dealers {
     /// The funded quotes of each reported trade digest, by which a refusal on the ledger finds its quote.
     matched_digests: DigestIndex<Digest>,
     reservations: Reservations,
+    /// The number of funding records that this process has logged or restored.
+    funding_record_count: u64,
     /// The holdings whose notes the dealers' own orders must yield, each with its waiting awards.
     starved_assets: Vec<(Holding, Vec<Holder>)>,
     yield_timers: credit::YieldTimers,

@@ -56,6 +56,8 @@ pub(super) struct OpenQuote {
     pub callers: SmallVec<[Caller; 1]>,
     pub answered: Option<Arc<AnswerRecord>>,
     pub funded: Option<Arc<FundingRecord>>,
+    /// The position of its latest funding record in the log. Of two fundings with one note, the later one holds it.
+    pub funding_sequence: u64,
     pub reservation: Option<ReservationId>,
     /// In place of `reservation`, for a netted request.
     pub credit: Option<Box<CreditHold>>,
@@ -76,6 +78,7 @@ impl OpenQuote {
             callers: SmallVec::new(),
             answered: None,
             funded: None,
+            funding_sequence: 0,
             reservation: None,
             credit: None,
             reports: None,

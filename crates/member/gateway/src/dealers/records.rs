@@ -1,6 +1,6 @@
 //! Logs each signed response and funding, sends it once it is synced, and restores it after a restart.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use vireo_market::{QuoteFunding, Response, UnsignedResponse, timing::EXPIRY_TOLERANCE_MS};
 
@@ -81,9 +81,23 @@ impl Dealers {
                     inputs,
                     funding,
                 });
+                self.funding_record_count += 1;
+                open.funding_sequence = self.funding_record_count;
                 Some(QuoteRecord::Funded(open.funded.insert(record).clone()))
             }
             _ => None,
+        }
+    }
+
+    /// Logs the funding of `key` again, so that a restart finds it to be the latest with its notes.
+    pub(super) fn log_renewal(&mut self, context: &mut Context, key: QuoteKey) {
+        if let Some(open) = self.quotes.get_mut(&key).filter(|open| open.get_stage() == Stage::Funded)
+            && let Some(record) = open.funded.clone()
+        {
+            self.funding_record_count += 1;
+            open.funding_sequence = self.funding_record_count;
+            context.log.append_change(LogRecord::Quote(QuoteRecord::Funded(record)));
+            context.log.request_sync();
         }
     }
 
@@ -125,16 +139,21 @@ impl Dealers {
 
     /// Returns the records from which [`Self::restore_record`] rebuilds every answered request.
     pub fn list_records(&self) -> Vec<QuoteRecord> {
-        let mut records = Vec::with_capacity(self.quotes.len());
+        let (mut records, mut open_fundings) = (Vec::with_capacity(self.quotes.len()), Vec::new());
         for key in self.quotes.list_keys(|_, open| open.answered.is_some()) {
             let open = &self.quotes[&key];
             let answered = open.answered.clone().expect("the request is answered");
             let closure =
                 QuoteRecord::Closed { order_digest: key.0, dealer: *answered.response.get_dealer() };
             records.push(QuoteRecord::Answered(answered));
-            records.extend(open.funded.clone().map(QuoteRecord::Funded));
-            records.extend(open.get_stage().is_closed().then_some(closure));
+            if open.get_stage().is_closed() {
+                records.extend(open.funded.clone().map(QuoteRecord::Funded).into_iter().chain([closure]));
+            } else {
+                open_fundings.extend(open.funded.clone().map(|record| (open.funding_sequence, record)));
+            }
         }
+        open_fundings.sort_unstable_by_key(|(sequence, _)| *sequence);
+        records.extend(open_fundings.into_iter().map(|(_, record)| QuoteRecord::Funded(record)));
         records
     }
 
@@ -153,7 +172,8 @@ impl Dealers {
                     < self.start_time_ms => {}
             (QuoteRecord::Answered(answered), _) => self.insert_answered(context, dealer, answered),
             (QuoteRecord::Funded(funded), Some(open)) => {
-                open.funded = Some(funded);
+                self.funding_record_count += 1;
+                (open.funded, open.funding_sequence) = (Some(funded), self.funding_record_count);
                 open.apply_event(QuoteEvent::Award);
                 open.apply_event(QuoteEvent::Allocation);
                 open.apply_event(create_sync_event(open));
@@ -188,8 +208,12 @@ impl Dealers {
     }
 
     /// Holds the notes or the credit of each restored funding again. The wallets must have caught up.
+    ///
+    /// The log records no release, so the latest funding with a note gets it.
     pub(super) fn restore_reservations(&mut self, context: &mut Context) {
-        for key in self.quotes.list_keys(|_, open| open.get_stage() == Stage::Funded) {
+        let mut keys = self.quotes.list_keys(|_, open| open.get_stage() == Stage::Funded);
+        keys.sort_by_cached_key(|key| Reverse(self.quotes[key].funding_sequence));
+        for key in keys {
             if self.quotes[&key].get_order().is_netted {
                 self.restore_credit(context, key);
                 continue;

@@ -1,6 +1,7 @@
 //! A dealer's gateway funds each award once, and neither a restart nor lying members make it contradict itself.
 
 mod reconnections;
+mod restored_holds;
 mod shared_holdings;
 mod unfilled_requests;
 

@@ -219,6 +219,68 @@ fn trade_with_the_rival_of_a_dealer_that_ignores_its_awards_after_two_expired_at
 }
 
 #[test]
+fn trade_in_a_last_attempt_whose_waiver_the_leader_drops_or_whose_next_poll_is_late() {
+    assert!(trade_after_last_waiver(true, 0));
+    assert!(trade_after_last_waiver(false, 300));
+}
+
+#[test]
+#[should_panic(expected = "the rival's quote has expired")]
+fn trade_in_a_last_attempt_whose_waiver_the_leader_drops_and_whose_next_poll_is_late() {
+    assert!(trade_after_last_waiver(true, 300), "the rival's quote has expired");
+}
+
+/// Returns whether an order with one attempt trades beside a best dealer that never funds its award. A poll with the waiver,
+/// from which the other members learn of it, is late by `poll_delay_ms`.
+fn trade_after_last_waiver(is_waiver_dropped: bool, poll_delay_ms: u64) -> bool {
+    let mut fixture = Fixture::new_funded(7);
+    set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+    let [leader, dealer] = [get_decision_node(0, 0), get_gateway(DEALERS[1])];
+    let is_poll_with_waiver = |envelope: &Envelope| {
+        let Ok(ToVenue::Poll { overdue_orders, .. }) = envelope.decode() else { return false };
+        overdue_orders.iter().any(|(_, waiver)| waiver.is_some())
+    };
+    let messages = hold_messages(&mut fixture, move |sender, envelope| match envelope.decode() {
+        Ok(ToVenue::Fundings(_)) => *sender == dealer,
+        Ok(ToVenue::Waivers(_)) => is_waiver_dropped && envelope.peer == leader,
+        _ => is_poll_with_waiver(envelope),
+    });
+    fixture.start_order(&create_short_order("a", 6_000));
+    fixture.run_until(|fixture| {
+        fixture.count_trades() > 0
+            || messages.borrow().iter().any(|(_, envelope)| is_poll_with_waiver(envelope))
+    });
+    fixture.run_for(poll_delay_ms);
+    messages.borrow_mut().retain(|(_, envelope)| is_poll_with_waiver(envelope));
+    release_messages(&mut fixture, &messages);
+    hold_messages(&mut fixture, move |sender, _| *sender == dealer);
+
+    matches!(fixture.wait_for_state("a", OrderStatus::is_final), OrderState::Traded(_))
+}
+
+/// The client has not traded before, so the dealer takes none of its certified trades as spent.
+#[test]
+#[should_panic(expected = "left: Failed { failure: QuoteTimeout")]
+fn fail_as_no_trade_if_the_only_dealer_has_sold_out_in_a_delayed_trade() {
+    let mut fixture = Fixture::new(7);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 2]);
+    fixture.deposit_notes(DEALERS[1], BOND_ID, &[MILLION]);
+    fixture.is_instructing = false;
+    let dealers = vec![parse_member(DEALERS[1])];
+    fixture.start_order(&NewOrder { dealers: dealers.clone(), ..create_long_order("a") });
+    fixture.run_until(|fixture| !fixture.withheld_batches.is_empty());
+    fixture.start_order(&NewOrder { dealers, ..create_short_order("b", 7_000) });
+    fixture.run_for(5_000);
+
+    let (_, draft) = fixture.withheld_batches.remove(0);
+    fixture.submit_batch(draft);
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    let state = fixture.wait_for_state("b", OrderStatus::is_final);
+    assert_eq!(state, OrderState::Failed { failure: Failure::NoTrade, is_final: true });
+}
+
+#[test]
 fn waive_no_running_dealer_during_a_halt() {
     let mut fixture = Fixture::new_funded(5);
     let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
