@@ -7,6 +7,8 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use vireo_ceremony::{AllRoles, NodeAddresses, ReplicaPlacement, add_replicas, check_name, move_node};
 use vireo_deployment::{NodeId, PortRange};
+use vireo_market::messages::get_coordinator_index;
+use vireo_protocol::VenueId;
 use vireo_runtime::{FileError, NodeConfig, Role, create_private_directory, read_toml};
 
 use super::{Endpoints, Layout, NetworkSpec};
@@ -34,6 +36,7 @@ struct HostGroup {
 
 struct PlacedNode {
     id: NodeId,
+    group_index: usize,
     /// The name and the host of each process.
     processes: Vec<(String, String)>,
     worker_thread_count: usize,
@@ -60,6 +63,43 @@ impl HostsFile {
             ensure!(site_count == 1, "host {host} is in {site_count} sites, expected 1");
         }
         Ok(())
+    }
+
+    fn find_site(&self, host: &String) -> Option<&String> {
+        self.sites.iter().find_map(|(site, hosts)| hosts.contains(host).then_some(site))
+    }
+
+    /// Rotates each venue's committees over their hosts, so that the first leaders are spread evenly, and a prover is at
+    /// the site of its coordinator. Leaders send most of a venue's bytes, and round robin can put all on one host.
+    ///
+    /// A committee whose members are in several groups keeps its hosts.
+    fn spread_leaders(&self, nodes: &mut [PlacedNode]) {
+        let get_committee = |node: &PlacedNode| match node.id {
+            NodeId::Decision(venue, _) | NodeId::Instruction(venue, _) => Some((node.id.get_role(), venue)),
+            _ => None,
+        };
+        let mut leader_hosts = Vec::<String>::new();
+        for members in nodes.chunk_by_mut(|left, right| get_committee(left) == get_committee(right)) {
+            let Some((role, venue)) = get_committee(&members[0]) else { continue };
+            let leader_index = get_coordinator_index(venue as VenueId);
+            let mut hosts = Vec::from_iter(members.iter().map(|member| member.processes[0].1.clone()));
+            let is_in_one_group = members.iter().all(|member| member.group_index == members[0].group_index);
+            // A venue's instruction quorum follows its decision committee.
+            let coordinator_host = leader_hosts.last().filter(|_| role == Role::Instruction);
+            let compute_cost = |rotation: &usize| {
+                let host = &hosts[(leader_index + rotation) % hosts.len()];
+                let is_at_site = |other: &String| self.find_site(other) == self.find_site(host);
+                (
+                    coordinator_host.is_some_and(|other| !is_at_site(other)),
+                    leader_hosts.iter().filter(|other| is_at_site(other)).count(),
+                    leader_hosts.iter().filter(|other| *other == host).count(),
+                )
+            };
+            let rotation = (0..hosts.len()).filter(|_| is_in_one_group).min_by_key(compute_cost);
+            hosts.rotate_left(rotation.unwrap_or(0));
+            leader_hosts.push(hosts[leader_index].clone());
+            members.iter_mut().zip(hosts).for_each(|(member, host)| member.processes[0].1 = host);
+        }
     }
 }
 
@@ -96,9 +136,10 @@ impl Placement {
             let free_hosts = hosts.iter().cycle().skip(process_counts[index]).cloned();
             let processes: Vec<_> = spec.topology.list_processes(id).into_iter().zip(free_hosts).collect();
             process_counts[index] += processes.len();
-            Ok(PlacedNode { id, processes, worker_thread_count })
+            Ok(PlacedNode { id, group_index: index, processes, worker_thread_count })
         };
-        let nodes: Vec<_> = spec.list_nodes().into_iter().map(place_node).collect::<Result<_>>()?;
+        let mut nodes: Vec<_> = spec.list_nodes().into_iter().map(place_node).collect::<Result<_>>()?;
+        file.spread_leaders(&mut nodes);
         Ok(Self {
             ports: PortRange::new(file.first_port, nodes.len())?,
             nodes,
@@ -235,6 +276,51 @@ mod tests {
             [("settlement-0", NodeId::Settlement(0)), ("settlement-3", NodeId::Settlement(3))]
         );
         assert_eq!(hosts.values().map(Vec::len).collect::<Vec<_>>(), [1, 8, 7, 40]);
+    }
+
+    #[test]
+    fn spread_the_first_leaders_and_put_each_prover_at_the_site_of_its_coordinator() {
+        const SITE_COUNT: usize = 4;
+        let venue_count = Profile::Full.get_venue_count();
+        let shared_group: &[&[&str]] = &[&["decision", "instruction"]];
+        for role_groups in [shared_group, &[&["decision"], &["instruction"]]] {
+            for host_count in [4, 8, 12, 16] {
+                let hosts = Vec::from_iter((0..host_count).map(|index| format!("v{index}")));
+                let create_group = |roles: &&[&str]| HostGroup {
+                    hosts: hosts.clone(),
+                    nodes: roles.iter().map(|role| role.to_string()).collect(),
+                    worker_thread_count: 2,
+                };
+                let other_roles: &[&str] = &["settlement", "gateway", "issuer", "challenger", "quoter"];
+                let list_site_hosts = |site| {
+                    (format!("site-{site}"), hosts.iter().skip(site).step_by(SITE_COUNT).cloned().collect())
+                };
+                let file = HostsFile {
+                    first_port: 9000,
+                    groups: role_groups.iter().chain([&other_roles]).map(create_group).collect(),
+                    sites: (0..SITE_COUNT).map(list_site_hosts).collect(),
+                };
+                let placement = Placement::new(&file, &create_sandbox_spec(Profile::Full)).unwrap();
+                let find_host =
+                    |id| &placement.nodes.iter().find(|node| node.id == id).unwrap().processes[0].1;
+
+                let mut leader_counts = BTreeMap::<_, usize>::new();
+                for venue in 0..venue_count {
+                    let index = get_coordinator_index(venue as VenueId);
+                    let leader_hosts =
+                        [NodeId::Decision(venue, index), NodeId::Instruction(venue, index)].map(find_host);
+                    assert_eq!(
+                        file.find_site(leader_hosts[0]),
+                        file.find_site(leader_hosts[1]),
+                        "venue {venue}"
+                    );
+                    leader_hosts.into_iter().for_each(|host| *leader_counts.entry(host).or_default() += 1);
+                }
+                // A leader stays among its committee's seven hosts, which can leave one with twice the mean.
+                let max_count = 2 * (2 * venue_count).div_ceil(host_count);
+                assert!(leader_counts.values().all(|count| *count <= max_count), "{leader_counts:?}");
+            }
+        }
     }
 
     #[test]
