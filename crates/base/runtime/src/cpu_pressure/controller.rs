@@ -11,9 +11,9 @@ use super::CpuPressure;
 /// Points of utilization and level, between which the level is linear.
 type Curve = [(f64, f64)];
 
-/// A batch's fixed cost falls with the inverse of its interval, while latency grows in proportion. The first 40% of pressure
-/// therefore give most of the saving, and the last 35% pay only on a saturated machine.
-const MACHINE_CURVE: &Curve = &[(0.35, 0.0), (0.50, 0.40), (0.90, 0.65), (1.0, 1.0)];
+/// A batch's fixed cost falls with the inverse of its interval, while an order waits about 3 ms for each percent of pressure.
+/// So a machine that is half idle delays nothing, and the last 35% pay only on a saturated one.
+const MACHINE_CURVE: &Curve = &[(0.50, 0.0), (0.90, 0.65), (1.0, 1.0)];
 /// For one thread, which limits a node that has a machine of its own.
 const THREAD_CURVE: &Curve = &[(0.60, 0.0), (1.0, 1.0)];
 /// The time constant of a rise. A backlog grows until the batches do.
@@ -73,11 +73,11 @@ mod tests {
     fn settle_at_the_higher_of_the_two_targets() {
         let settle = |machine, thread| compute_percent(Controller::IDLE, machine, thread, 100 * FALL_TIME);
         assert_eq!(
-            [0.0, 0.35, 0.425, 0.5, 0.9, 1.0].map(|machine| settle(machine, 0.0)),
-            [0, 0, 20, 40, 65, 100]
+            [0.0, 0.35, 0.5, 0.66, 0.9, 1.0].map(|machine| settle(machine, 0.0)),
+            [0, 0, 0, 26, 65, 100]
         );
         assert_eq!([0.6, 0.8, 1.0, 1.1].map(|thread| settle(0.0, thread)), [0, 50, 100, 100]);
-        assert_eq!(settle(0.5, 0.8), 50);
+        assert_eq!(settle(0.66, 0.8), 50);
         assert_eq!(settle(0.9, 0.8), 65);
     }
 
