@@ -20,8 +20,10 @@ fn keep_every_promise_under_every_fault() {
     let directory = TestDirectory::new();
     let output = directory.get_path("output");
     let options = SCENARIO.lines().find_map(|line| line.strip_prefix("# workload: ")).unwrap();
-    directory
-        .run_vireo(&format!("workload generate workload --dealers 4 --clients 8 --instruments 20 {options}"));
+    // Random keys assign the clients to the two venues, and the venue with the false claims needs some.
+    directory.run_vireo(&format!(
+        "workload generate workload --dealers 4 --clients 32 --instruments 20 {options}"
+    ));
     fs::write(directory.get_path("workload/scenario.toml"), SCENARIO).unwrap();
     directory.run_vireo("replay workload --output output");
     directory.run_vireo("check output");
