@@ -12,6 +12,7 @@ A miss is then 503. The question precedes the search, since a search of a large 
 | 503 for every trade younger than a fixed time | Not built. A venue keeps the notice for a disconnected gateway without a time limit. |
 | 503 for a page of `/v1/trades?with_quotes=true` too | Not built. One silent venue would block the whole page, and a list entry promises quotes only if the gateway has them. |
 
-**Cost.** One call to the core for each disclosure with quotes. While a venue stays unreachable, the answer stays 503. An archive write that stalls for over 5 s can still give a 404.
+**Cost.** One call to the core for each disclosure with quotes. While a venue stays unreachable, the answer stays 503.
+A stalled write of the archive gives no 404, by the code: the search first waits for a barrier that follows the notice in the storage's queue (`Session::wait_until_readable`).
 
 **Test.** `report_a_notice_as_pending_until_it_is_archived_or_its_venue_has_none`.

@@ -4,6 +4,7 @@
 //! all attempts of an operation share its nullifier. The ledger's event, not the gateway's disk, says what an id meant.
 
 mod applied;
+mod claim_budget;
 mod issuer_call;
 mod note_requests;
 mod operation;
@@ -26,6 +27,7 @@ use vireo_wallet::{GroupId, SplitId};
 pub(crate) use self::applied::{PaymentRequest, SentPayment, create_payment_update};
 use self::{
     applied::{find_applied_sequence, index_payment},
+    claim_budget::ClaimBudgets,
     issuer_call::PendingIssuerCall,
     operation::{
         ATTEMPT_LIFETIME_MS, Attempt, Operation, Purpose, compute_expiry_ms, create_payout, find_cash_asset,
@@ -51,6 +53,7 @@ const MAX_ATTEMPTS: u32 = 4;
 pub(crate) struct Payments {
     operations: BTreeMap<Nullifier, Operation>,
     operation_shares: Shares,
+    claim_budgets: ClaimBudgets,
     /// The ledger time by which the attempts of all earlier processes have expired.
     earlier_expiry_ms: Option<u64>,
     /// The latest [`MAX_OPERATIONS`] refused calls, so that a late copy of one does not start its payment again.
@@ -174,6 +177,7 @@ impl Payments {
             && !self.has_operation(&nullifier)
             && operation.check_unfrozen(context).is_ok()
             && context.accounts[account].get_funds().allocator.get_total(&asset) >= claim.amount.into()
+            && self.claim_budgets.try_start_claim(context.estimate_ledger_time_ms(), account)
         {
             self.insert_operation(nullifier, operation);
             self.retry_operation(context, &nullifier);
