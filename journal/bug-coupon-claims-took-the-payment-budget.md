@@ -6,6 +6,8 @@
 
 **Fix.** Claims get half of the burst and 80 notes a second, on ledger time.
 
+In the same run, all 110 own transfers then succeeded, the slowest in 2.9 s on a loaded machine.
+
 **Cost.** 8,000 claims need at least 74 s instead of 40 s. A restart forgets what was used, so one during the payments can exhaust the budget for a few seconds.
 
 **Test.** `leave_a_seller_with_twenty_thousand_claims_the_budget_for_its_own_transfers`.
