@@ -8,7 +8,7 @@ use super::{
     *,
 };
 use crate::{
-    pacing::{MAX_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS},
+    pacing::{MAX_BLOCK_INTERVAL_MS, MIN_ROUND_INTERVAL_MS},
     test_support::{TestHints, create_candidate, create_digest, create_genesis, create_node_key},
 };
 
@@ -16,7 +16,7 @@ const CLIENT: Source = Source::KnownClient(PublicKey([1; 32]));
 const PEER: Source = Source::Peer(PublicKey([2; 32]));
 const BUSY: SubmitStatus = SubmitStatus::Busy { retry_after_ms: BUSY_RETRY_MS };
 const MIB: usize = 1 << 20;
-const ROUND_INTERVAL_MS: u64 = MIN_BLOCK_INTERVAL_MS;
+const ROUND_INTERVAL_MS: u64 = MIN_ROUND_INTERVAL_MS;
 
 fn create_mempool() -> Mempool {
     Mempool::new(0, 1, 0)
@@ -142,6 +142,7 @@ fn batch_submissions_into_paced_rounds() {
 fn space_rounds_by_the_cpu_pressure_unless_they_are_full() {
     for (byte_count, pressure, expected_ms) in [
         (100, CpuPressure::NONE, ROUND_INTERVAL_MS),
+        (MIB / 8, CpuPressure::from_percent(25), 20),
         (MIB / 8, CpuPressure::from_percent(50), 60),
         (MIB / 8, CpuPressure::MAX, MAX_BLOCK_INTERVAL_MS),
         (MIB, CpuPressure::MAX, 0),
