@@ -716,6 +716,10 @@ impl LedgerClient {
         {
             return self.finish_request(now_ms, &sent, Err(error), updates);
         }
+        // A reader that spaces its polls gains nothing from a near node.
+        if sent.purpose == Purpose::Audit && self.options.poll_interval_ms == 0 {
+            self.nodes.record_audit(node_index, now_ms - sent.attempt.sent_ms);
+        }
         let Some(assertion) = Assertion::from_result(query, &result) else {
             return self.finish_request(now_ms, &sent, Ok(result), updates);
         };
@@ -829,6 +833,8 @@ impl LedgerClient {
             };
             if !is_valid || sent.purpose != Purpose::Poll {
                 task.node_index = self.nodes.select_node(now_ms, &mut self.rng);
+            } else {
+                task.node_index = self.nodes.select_nearer_node(task.node_index);
             }
         }
         if !(is_valid && has_new_records) {

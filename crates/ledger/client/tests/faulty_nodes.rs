@@ -36,8 +36,10 @@ struct Fixture {
     updates: Vec<LedgerUpdate>,
     /// The bytes per millisecond of the client's link, which the responses in transit share equally.
     link_rate: Option<usize>,
-    /// The responses in transit, each with its remaining bytes.
-    transfers: Vec<(Envelope, usize)>,
+    /// The responses in transit, each with its remaining bytes and its earliest arrival.
+    transfers: Vec<(Envelope, usize, u64)>,
+    /// The delay of each node's responses.
+    delays_ms: [u64; SETTLEMENT_NODE_COUNT],
     /// The node that last answered a poll with a record.
     source_node: Option<PublicKey>,
     /// A node whose responses stay in transit.
@@ -68,6 +70,7 @@ impl Fixture {
             updates: Vec::new(),
             link_rate: None,
             transfers: Vec::new(),
+            delays_ms: Default::default(),
             source_node: None,
             stalled_node: None,
             sent_record_count: 0,
@@ -129,14 +132,15 @@ impl Fixture {
                                 blocks.iter().map(|block| block.records.len()).sum::<usize>();
                         }
                         let envelope = Envelope::new(*key, &response);
-                        self.transfers.push((envelope.clone(), envelope.payload.len()));
+                        let arrival_ms = self.now_ms + self.delays_ms[index];
+                        self.transfers.push((envelope.clone(), envelope.payload.len(), arrival_ms));
                     }
                 }
             }
             let share_bytes =
                 self.link_rate.map_or(usize::MAX, |rate| 10 * rate / self.transfers.len().max(1));
-            self.transfers.retain_mut(|(envelope, remaining_bytes)| {
-                if Some(envelope.peer) == self.stalled_node {
+            self.transfers.retain_mut(|(envelope, remaining_bytes, arrival_ms)| {
+                if Some(envelope.peer) == self.stalled_node || self.now_ms < *arrival_ms {
                     return true;
                 }
                 *remaining_bytes = remaining_bytes.saturating_sub(share_bytes);
@@ -566,6 +570,32 @@ fn deliver_a_record_within_250_ms_although_the_polled_node_stalls() {
 
         let receipts = fixture.updates.iter().filter(|update| matches!(update, LedgerUpdate::Receipt { .. }));
         assert_eq!(receipts.count(), earlier_count + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn move_the_poll_to_a_near_node() {
+    const NEAR_NODE_COUNT: usize = 4;
+    let deposit = &create_deposits(1)[0];
+    for seed in 0..8 {
+        let mut fixture = Fixture::new(seed, Box::new(Some));
+        // A steady flow of records leaves no time for a backup poll either.
+        let options = ClientOptions { backup_poll_delay_ms: None, ..ClientOptions::for_gateway() };
+        let configuration = fixture.client.get_configuration().clone();
+        fixture.client = LedgerClient::new(configuration.clone(), &Secret::from_bytes([seed; 32]), options);
+        fixture.delays_ms.fill(30);
+        fixture
+            .client
+            .subscribe(Cursor { stream: Stream::Account(derive_test_key("client-0")), sequence: 0 });
+        fixture.run_for(1_000);
+        fixture.delays_ms[SETTLEMENT_NODE_COUNT - NEAR_NODE_COUNT..].fill(0);
+        fixture.run_for(20_000);
+
+        fixture.committee.submit(deposit);
+        fixture.run_for(500);
+
+        let near_nodes = &configuration.settlement_nodes[SETTLEMENT_NODE_COUNT - NEAR_NODE_COUNT..];
+        assert!(near_nodes.contains(&fixture.source_node.unwrap()), "seed {seed}");
     }
 }
 
