@@ -14,8 +14,8 @@ use crate::{Claim, SetUpdates, get_execution_pool};
 const EXPANSION_KEY: &[u8; 32] = b"vireo/set-element/v1............";
 /// Elements are hashed in groups of this many, which fit in the CPU's cache.
 const ELEMENTS_PER_GROUP: usize = 256;
-/// Another thread takes the elements of a block in jobs of this many, each of about 2 ms.
-const ELEMENTS_PER_JOB: usize = 8192;
+/// Another thread takes the elements of a block in jobs of this many, each of about 0.5 ms.
+const ELEMENTS_PER_JOB: usize = 1024;
 
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub enum SetElement<'a> {

@@ -11,7 +11,7 @@ use vireo_protocol::Nullifier;
 use crate::Claim;
 
 /// What one block does to the sets.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct SetUpdates {
     /// The ledger creates each id at most once, ever. Open obligations and open netting sets count as notes.
     pub created_notes: Vec<Nullifier>,
@@ -22,7 +22,7 @@ pub struct SetUpdates {
     pub claims: Vec<ClaimUpdate>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ClaimUpdate {
     pub claim: Arc<Claim>,
     pub is_insertion: bool,

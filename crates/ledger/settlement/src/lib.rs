@@ -42,7 +42,7 @@ pub use node_set::NodeIndex;
 pub use pacing::{IDLE_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS};
 pub use recovery::{Recovery, Seal, SealedState};
 pub use replica::{
-    BlockLogCommand, Command, Effects, Input, Job, MAX_CLOCK_SKEW_MS, Now, RecoveredState, Replica,
-    ReplicaConfig, ReplicaRecovery, StoreCommand, SubmissionLogCommand,
+    BlockLogCommand, Command, Effects, ExecutableBlock, Input, Job, MAX_CLOCK_SKEW_MS, Now, RecoveredState,
+    Replica, ReplicaConfig, ReplicaRecovery, StoreCommand, SubmissionLogCommand,
 };
 pub use slowdown::Slowdown;

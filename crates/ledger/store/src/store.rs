@@ -146,6 +146,11 @@ impl Store {
         self.writer.list_uncertified_headers().collect()
     }
 
+    /// Shortens a later [`Self::execute_block`] of `input`, which need not be final. It writes nothing, and readers see nothing.
+    pub fn prepare_block(&mut self, input: BlockInput<'_>) {
+        self.writer.ledger.prepare_block(input);
+    }
+
     /// Executes the next block. The node may sign the returned header only after [`Self::sync`].
     pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<Header> {
         let executed = self.writer.ledger.execute_block(input)?;

@@ -129,6 +129,10 @@ impl BlockSets {
         self.claims.entry(nullifier).or_insert_with(|| storage.get_claims(&[nullifier]).remove(0))
     }
 
+    pub fn get_claim_updates(&self) -> &[ClaimUpdate] {
+        &self.updates.claims
+    }
+
     pub fn into_updates(mut self) -> SetUpdates {
         self.hash_notes();
         self.updates

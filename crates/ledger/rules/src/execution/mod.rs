@@ -5,6 +5,7 @@ mod accounts;
 mod block_sets;
 mod deadlines;
 mod netting;
+mod preparation;
 mod rules;
 mod transition;
 mod venues;
@@ -16,10 +17,10 @@ use vireo_crypto::{Digest, MerkleTree};
 use vireo_protocol::{BondBalance, CertifiedBlock, Configuration, Header, Record, StateKey, StateValue};
 
 use self::{
-    accounts::AccountTable, deadlines::DeadlineIndex, rules::Executor, transition::Transition,
-    venues::VenueTable, windows::WindowTable,
+    accounts::AccountTable, deadlines::DeadlineIndex, preparation::PreparedBlock, rules::Executor,
+    transition::Transition, venues::VenueTable, windows::WindowTable,
 };
-use crate::{SetHash, StateTree, Storage, VerifiedSubmission};
+use crate::{SetHash, SetUpdates, StateTree, Storage, VerifiedSubmission};
 
 /// The most claims that one block finalizes. The rest follow in the next blocks, earliest deadline first.
 pub const MAX_DEADLINES_PER_BLOCK: usize = 10_000;
@@ -101,6 +102,7 @@ pub struct Ledger<S> {
     bond_total: u64,
     venues: VenueTable,
     accounts: AccountTable,
+    prepared: Option<PreparedBlock>,
 }
 
 impl<S: Storage> Ledger<S> {
@@ -122,7 +124,8 @@ impl<S: Storage> Ledger<S> {
             StateValue::Bond(balance) => Some(balance.available + balance.locked),
             _ => None,
         });
-        Self { configuration, storage, deadlines, windows, bond_total: bonds.sum(), venues, accounts, state }
+        let (bond_total, prepared) = (bonds.sum(), None);
+        Self { configuration, storage, deadlines, windows, bond_total, venues, accounts, state, prepared }
     }
 
     pub fn get_configuration(&self) -> &Arc<Configuration> {
@@ -148,12 +151,31 @@ impl<S: Storage> Ledger<S> {
 
     /// Executes the next block: starts of windows, evidence, challenges, deadlines, and then the other submissions in order.
     pub fn execute_block(&mut self, input: BlockInput<'_>) -> Result<ExecutedBlock, LedgerError<S::Error>> {
+        let (executed, updates) = match self.adopt_prepared_block(input.block_digest) {
+            Some(result) => result,
+            None => self.run_executor(input)?,
+        };
+        self.apply_updates(updates);
+        Ok(executed)
+    }
+
+    /// Changes everything but `storage` and `deadlines`, which must take the returned updates.
+    fn run_executor(
+        &mut self,
+        input: BlockInput<'_>,
+    ) -> Result<(ExecutedBlock, SetUpdates), LedgerError<S::Error>> {
         let mut executor = Executor::new(Transition::begin(self, input.block_digest, input.wall_time_ms));
         executor.start_windows(input.certified_height)?;
         executor.execute_submissions(input.submissions)?;
         let (transition, records) = executor.finish();
-        let (header, record_tree) = transition.commit(&records)?;
-        Ok(ExecutedBlock { header, records, record_tree })
+        let (header, record_tree, updates) = transition.commit(&records)?;
+        Ok((ExecutedBlock { header, records, record_tree }, updates))
+    }
+
+    fn apply_updates(&mut self, updates: SetUpdates) {
+        self.prepared = None;
+        self.deadlines.apply_updates(&updates.claims);
+        self.storage.apply_updates(updates);
     }
 
     /// Applies the next block from its records alone. The caller must have verified its certificate.
@@ -179,7 +201,8 @@ impl<S: Storage> Ledger<S> {
         if !sequences.iter().eq(records.iter().map(|record| &record.sequences)) {
             return Err(LedgerError::Diverged { height, cause: "the sequences of a record differ" });
         }
-        let (actual_header, record_tree) = transition.commit(records)?;
+        let (actual_header, record_tree, updates) = transition.commit(records)?;
+        self.apply_updates(updates);
         if actual_header != *header {
             return Err(LedgerError::Diverged { height, cause: "the resulting header differs" });
         }

@@ -179,7 +179,8 @@ impl<'a, S: Storage> Executor<'a, S> {
 
     /// Also reserves capacity for `later_record_count` records after those of the claims.
     fn finalize_due_claims(&mut self, later_record_count: usize) -> Result<(), S> {
-        let nullifiers = Vec::from_iter(self.transition.ledger.deadlines.list_due(self.open_windows));
+        let Transition { ledger, sets, .. } = &mut self.transition;
+        let nullifiers = ledger.deadlines.list_due(self.open_windows, sets.get_claim_updates());
         self.transition.sets.load_claims(&self.transition.ledger.storage, &nullifiers);
         self.records.reserve_exact(nullifiers.len() + later_record_count);
         for nullifier in nullifiers {

@@ -13,7 +13,7 @@ use vireo_protocol::{
 
 use super::{Ledger, LedgerError, LedgerState, block_sets::BlockSets};
 use crate::{
-    Claim, Dispute, Storage, charge_payment, charge_tender,
+    Claim, Dispute, SetUpdates, Storage, charge_payment, charge_tender,
     state_tree::{read_bond, read_record_count, read_venue_status},
 };
 
@@ -77,8 +77,11 @@ impl<'a, S: Storage> Transition<'a, S> {
         }
     }
 
-    /// Ends the block, whose events are those of `records`.
-    pub fn commit(mut self, records: &[Record]) -> Result<(Header, MerkleTree), LedgerError<S::Error>> {
+    /// Ends the block, whose events are those of `records`. [`Ledger::apply_updates`] must take the returned updates.
+    pub fn commit(
+        mut self,
+        records: &[Record],
+    ) -> Result<(Header, MerkleTree, SetUpdates), LedgerError<S::Error>> {
         self.check_bond_total()?;
         if let Some(last_record) = records.last().filter(|_| self.rules.has_salted_state()) {
             self.changes.insert(StateKey::Salt, derive_state_salt(self.salt, last_record));
@@ -94,10 +97,9 @@ impl<'a, S: Storage> Transition<'a, S> {
             *tree = tree.update(self.changes);
             build_record_tree(records)
         });
-        self.ledger.storage.apply_updates(updates);
         let (state_root, record_root) = (tree.get_root(), record_tree.get_root());
         *header = Header { state_root, set_digest: set_hash.compute_digest(), record_root, ..self.header };
-        Ok((*header, record_tree))
+        Ok((*header, record_tree, updates))
     }
 
     /// Checks that the block has changed the sum of the bond balances by exactly its top-ups and withdrawals.
@@ -309,7 +311,7 @@ impl<'a, S: Storage> Transition<'a, S> {
         let venue = claim.reference.venue;
         self.lock_bond(self.get_bond_account(venue)?, self.ledger.configuration.parameters.claim_bond)?;
         self.adjust_weight(venue, claim.evidence_weight.into())?;
-        self.insert_claim(Arc::new(claim));
+        self.sets.insert_claim(Arc::new(claim));
         Ok(())
     }
 
@@ -366,19 +368,12 @@ impl<'a, S: Storage> Transition<'a, S> {
         dispute: Dispute,
     ) -> Result<Arc<Claim>, Contradiction> {
         let claim = Arc::new(Claim { dispute, ..Claim::clone(&*self.remove_claim(reference)?) });
-        self.insert_claim(claim.clone());
+        self.sets.insert_claim(claim.clone());
         Ok(claim)
-    }
-
-    fn insert_claim(&mut self, claim: Arc<Claim>) {
-        self.ledger.deadlines.insert(&claim);
-        self.sets.insert_claim(claim);
     }
 
     fn remove_claim(&mut self, reference: &TradeReference) -> Result<Arc<Claim>, Contradiction> {
-        let claim = self.sets.remove_claim(&self.ledger.storage, reference.nullifier).ok_or(UNKNOWN_CLAIM)?;
-        self.ledger.deadlines.remove(&claim);
-        Ok(claim)
+        self.sets.remove_claim(&self.ledger.storage, reference.nullifier).ok_or(UNKNOWN_CLAIM)
     }
 
     fn get_bond_account(&self, venue: VenueId) -> Result<PublicKey, Contradiction> {
@@ -444,7 +439,7 @@ mod tests {
         let mut transition = Transition::begin(&mut ledger, Digest::default(), 0);
         transition.adjust_bond(PublicKey([1; 32]), 0, 1).unwrap();
         let cause = "the bond balances do not sum to bond_total";
-        assert_eq!(transition.commit(&[]), Err(LedgerError::Diverged { height: 1, cause }));
+        assert_eq!(transition.commit(&[]).err(), Some(LedgerError::Diverged { height: 1, cause }));
     }
 
     #[test]

@@ -68,6 +68,8 @@ impl Fixture {
             certified_height: 0,
             submissions: &submissions,
         };
+        // A change in a block that never becomes final must have no effect.
+        self.chain.ledger.prepare_block(BlockInput { block_digest: Digest([u8::MAX; 32]), ..input });
         let executed = self.chain.ledger.execute_block(input).unwrap();
         let block = CertifiedBlock {
             certificate: self.network.certify_header(executed.header),

@@ -13,6 +13,7 @@ mod freezes;
 mod invariants;
 mod issuer_keys;
 mod nullifiers;
+mod preparation;
 mod redemptions;
 mod shape;
 mod signed_chain;

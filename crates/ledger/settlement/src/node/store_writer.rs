@@ -2,7 +2,6 @@
 
 use std::{path::Path, sync::Arc};
 
-use vireo_ledger_rules::BlockInput;
 use vireo_protocol::Configuration;
 use vireo_store::{Backfill, Store, StoreOptions, StoreReader};
 
@@ -42,14 +41,8 @@ pub(super) fn create_handler(
         let previous_height = store.get_certified_height();
         for command in commands {
             match command {
-                StoreCommand::Execute { block_digest, wall_time_ms, certified_height, submissions } => {
-                    executed.push(store.execute_block(BlockInput {
-                        block_digest,
-                        wall_time_ms,
-                        certified_height,
-                        submissions: &submissions,
-                    })?);
-                }
+                StoreCommand::Prepare(block) => store.prepare_block(block.as_input()),
+                StoreCommand::Execute(block) => executed.push(store.execute_block(block.as_input())?),
                 StoreCommand::AddCertificate(certificate) => {
                     certified.push(certificate.header);
                     store.add_certificate(certificate)?;
@@ -66,6 +59,7 @@ pub(super) fn create_handler(
             reads.notify_certified();
             history.notify_certified(previous_height, store.get_certified_height());
         }
-        Ok(Some(Input::StoreSynced { executed, certified }))
+        let has_result = !executed.is_empty() || !certified.is_empty();
+        Ok(has_result.then_some(Input::StoreSynced { executed, certified }))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::CryptoRng;
 use vireo_crypto::Digest;
-use vireo_ledger_rules::{VerifiedSubmission, derive_submission_unchecked, verify_submissions};
+use vireo_ledger_rules::{BlockInput, VerifiedSubmission, derive_submission_unchecked, verify_submissions};
 use vireo_protocol::{
     CertifiedBlock, CertifiedHeader, Configuration, Header, Submission, rpc::InvalidReason, wire::Outbox,
 };
@@ -128,14 +128,30 @@ fn verify_round(configuration: &Configuration, round: Round, rng: &mut impl Cryp
     Input::RoundVerified { kind: round.kind, results: results.collect() }
 }
 
+/// A block with the submissions that it names.
+pub struct ExecutableBlock {
+    pub digest: Digest,
+    pub block: Arc<Block>,
+    pub submissions: Vec<Arc<VerifiedSubmission>>,
+}
+
+impl ExecutableBlock {
+    pub fn as_input(&self) -> BlockInput<'_> {
+        let Block { wall_time_ms, certified_height, .. } = *self.block;
+        BlockInput {
+            block_digest: self.digest,
+            wall_time_ms,
+            certified_height,
+            submissions: &self.submissions,
+        }
+    }
+}
+
 /// The store runs these in order, and answers with [`Input::StoreSynced`].
 pub enum StoreCommand {
-    Execute {
-        block_digest: Digest,
-        wall_time_ms: u64,
-        certified_height: u64,
-        submissions: Vec<Arc<VerifiedSubmission>>,
-    },
+    /// Computes the result of a block that is not final yet, for a later [`Self::Execute`]. It has no answer.
+    Prepare(ExecutableBlock),
+    Execute(ExecutableBlock),
     AddCertificate(CertifiedHeader),
     /// Certifies the next height with a verified block, which this node may or may not have executed.
     Apply(CertifiedBlock),

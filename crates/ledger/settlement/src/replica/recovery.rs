@@ -91,6 +91,8 @@ impl ReplicaRecovery {
             certification_timer: Default::default(),
             certified_height,
             scheduled_height,
+            executed_height: scheduled_height,
+            unprepared_digest: None,
             execution_timer: Default::default(),
             barrier,
             catch_up_heights: [0; 2],

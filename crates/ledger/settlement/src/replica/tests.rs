@@ -11,7 +11,7 @@ use crate::{
     chain::MAX_UNCERTIFIED_BLOCKS,
     compute_genesis_digest,
     mempool::TIME_TO_LIVE_BLOCKS,
-    pacing::{IDLE_BLOCK_INTERVAL_MS, MAX_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS},
+    pacing::{IDLE_BLOCK_INTERVAL_MS, MAX_BLOCK_INTERVAL_MS, MIN_BLOCK_INTERVAL_MS, MIN_ROUND_INTERVAL_MS},
     parse_submission,
     test_support::*,
 };
@@ -28,7 +28,9 @@ struct Fixture {
     unsynced_submissions: Vec<Digest>,
     conclusions: Vec<Option<Digest>>,
     skipped_views: Vec<u64>,
+    /// All but [`StoreCommand::Prepare`].
     store_commands: Vec<StoreCommand>,
+    prepared_digests: Vec<Digest>,
     sent: Vec<Envelope>,
 }
 
@@ -82,6 +84,7 @@ impl Fixture {
             conclusions: Vec::new(),
             skipped_views: Vec::new(),
             store_commands: Vec::new(),
+            prepared_digests: Vec::new(),
             sent: Vec::new(),
         }
     }
@@ -99,6 +102,7 @@ impl Fixture {
                 Command::Conclude { digest, .. } => self.conclusions.push(digest),
                 Command::SkipView { view } => self.skipped_views.push(view),
                 Command::Run(job) => completions.push(job.run(&create_genesis(), &mut create_rng())),
+                Command::Store(StoreCommand::Prepare(block)) => self.prepared_digests.push(block.digest),
                 Command::Store(command) => self.store_commands.push(command),
                 Command::BlockLog(BlockLogCommand::Append { digest, .. }) => {
                     self.unsynced_blocks.push(digest)
@@ -478,6 +482,19 @@ fn start_a_round_half_an_interval_after_a_block_except_for_a_dispute() {
 }
 
 #[test]
+fn defer_no_round_for_a_block_without_cpu_pressure() {
+    let mut fixture = Fixture::new();
+    fixture.submit(create_candidate(1));
+    fixture.sync_submissions();
+    fixture.advance_to(MIN_ROUND_INTERVAL_MS - 1);
+    fixture.validate_block(&create_first_block(Vec::new()));
+    fixture.submit(create_candidate(0));
+    fixture.advance_to(MIN_ROUND_INTERVAL_MS);
+
+    assert_eq!(fixture.unsynced_submissions, [create_candidate(0).digest]);
+}
+
+#[test]
 fn announce_a_dispute_although_a_quorum_has_announced_it() {
     for lane in Lane::ALL {
         let (mut fixture, digest) = (Fixture::new(), create_candidate(0).digest);
@@ -648,7 +665,7 @@ fn assert_execution_after_finalization(mut fixture: Fixture, block: &Block) {
     let digest = compute_digest(block);
     fixture.handle_inputs([Input::Finalized { view: block.view, digest }]);
     assert!(
-        matches!(fixture.store_commands[..], [StoreCommand::Execute { block_digest, .. }] if block_digest == digest),
+        matches!(&fixture.store_commands[..], [StoreCommand::Execute(block)] if block.digest == digest),
         "a voter must be able to execute the block"
     );
 }
@@ -701,6 +718,29 @@ fn fetch_a_repeated_submission_until_its_last_block_is_certified() {
 }
 
 #[test]
+fn prepare_the_block_of_a_vote_once_the_store_has_synced_its_parent() {
+    let first = create_first_block(vec![create_candidate(0).digest]);
+    let second = create_child(&first, Vec::new());
+    let digests = [&first, &second].map(compute_digest);
+    let mut fixture = Fixture::new();
+    fixture.validate_block(&first);
+    fixture.submit(create_candidate(0));
+    fixture.sync_submissions();
+    assert!(fixture.prepared_digests.is_empty());
+    fixture.sync_blocks();
+    assert_eq!(fixture.prepared_digests, digests[..1]);
+
+    fixture.validate_block(&second);
+    fixture.sync_blocks();
+    assert!(fixture.store_commands.is_empty(), "no block is final");
+    fixture.handle_inputs([Input::Finalized { view: 1, digest: digests[0] }]);
+    assert_eq!(fixture.prepared_digests, digests[..1], "the signature of the first header must not wait");
+    let executed = vec![create_executed_header(&first)];
+    fixture.handle_inputs([Input::StoreSynced { executed, certified: Vec::new() }]);
+    assert_eq!(fixture.prepared_digests, digests);
+}
+
+#[test]
 fn execute_finalized_blocks_in_order_once_their_submissions_are_stored() {
     let first = create_first_block(vec![create_candidate(0).digest]);
     let second = create_child(&first, Vec::new());
@@ -713,7 +753,7 @@ fn execute_finalized_blocks_in_order_once_their_submissions_are_stored() {
 
     fixture.sync_submissions();
     let executed = fixture.store_commands.iter().map(|command| match command {
-        StoreCommand::Execute { block_digest, submissions, .. } => (*block_digest, submissions.len()),
+        StoreCommand::Execute(block) => (block.digest, block.submissions.len()),
         _ => panic!("nothing is certified"),
     });
     assert_eq!(executed.collect::<Vec<_>>(), [(compute_digest(&first), 1), (compute_digest(&second), 0)]);

@@ -10,8 +10,8 @@ use crate::{
     tables::{Table, Tables},
 };
 
-/// This many table lookups take about 1 ms.
-const LOOKUPS_PER_JOB: usize = 256;
+/// This many table lookups take about 0.5 ms.
+const LOOKUPS_PER_JOB: usize = 64;
 
 /// Counts the checkpoints that this process has started.
 pub(super) type Generation = u32;

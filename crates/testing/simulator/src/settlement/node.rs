@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use vireo_crypto::PublicKey;
 use vireo_ledger_access::{Grant, ReadPolicy};
-use vireo_ledger_rules::{BlockInput, ClaimSummary, ExecutedBlock, Ledger, MemoryStorage, StateTree};
+use vireo_ledger_rules::{ClaimSummary, ExecutedBlock, Ledger, MemoryStorage, StateTree};
 use vireo_mock_settlement::{History, read_notes};
 use vireo_protocol::{
     BondBalance, CertifiedHeader, EncodedSubmission, Nullifier,
@@ -333,13 +333,9 @@ impl SettlementNode {
     fn run_store_command(&mut self, command: StoreCommand) {
         let ledger = &mut self.store.ledger;
         match command {
-            StoreCommand::Execute { block_digest, wall_time_ms, certified_height, submissions } => {
-                let executed = ledger.execute_block(BlockInput {
-                    block_digest,
-                    wall_time_ms,
-                    certified_height,
-                    submissions: &submissions,
-                });
+            StoreCommand::Prepare(block) => ledger.prepare_block(block.as_input()),
+            StoreCommand::Execute(block) => {
+                let executed = ledger.execute_block(block.as_input());
                 self.log_block(executed.expect("memory storage cannot fail"));
             }
             StoreCommand::AddCertificate(certificate) => self.log_certificate(certificate),
