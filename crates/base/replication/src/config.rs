@@ -114,7 +114,8 @@ pub struct GroupConfig {
     /// closed. It must be the same on all replicas, and
     /// above their round-trip time.
     pub election_timeout: Duration,
-    /// A peer that is silent this long loses its vote until it has caught up, and a leader whose disk has stalled its session.
+    /// A peer that is silent this long loses its vote until it responds again. A leader loses its session if its disk, or
+    /// the only other voter, has stalled this long.
     pub demotion_timeout: Duration,
     /// The logs are synced this often, which bounds what a start applies again.
     pub checkpoint_interval: Duration,
@@ -165,7 +166,7 @@ impl GroupConfig {
         self.election_timeout * 9 / 5
     }
 
-    /// A session ends after this long without a quorum.
+    /// With three voters, a session ends after this long without a quorum.
     pub(crate) fn get_quorum_timeout(&self) -> Duration {
         self.election_timeout * 20 / 3
     }

@@ -31,7 +31,7 @@ use super::{
     types::{Command, Types},
 };
 use crate::{
-    Cache, Continuity, GroupConfig, StartKind,
+    Cache, Continuity, GroupConfig, REPLICA_COUNT, StartKind,
     session::{Authority, Burst, Callback, SessionQueue},
     storage::Context,
 };
@@ -65,6 +65,17 @@ impl Term {
         metrics.vote == self.vote
             && metrics.state.is_leader()
             && (is_acknowledged || metrics.membership_config.voter_ids().eq([metrics.id]))
+    }
+
+    /// Returns how long a session lasts without a quorum. It ends early only so that callers turn to a successor, and with
+    /// fewer than three voters none can be elected without this replica.
+    fn get_session_timeout(&self, group: &GroupConfig) -> Duration {
+        let voter_count = self.metrics.borrow_watched().membership_config.voter_ids().count();
+        if voter_count < usize::from(REPLICA_COUNT) {
+            group.demotion_timeout.max(group.get_quorum_timeout())
+        } else {
+            group.get_quorum_timeout()
+        }
     }
 
     /// Waits until the whole log is applied, which includes what earlier sessions have left uncommitted.
@@ -264,7 +275,7 @@ impl Leader<'_> {
         };
         let manage_voters = async {
             term.wait_until_settled(fence_timeout).await;
-            manage_membership(self.raft, self.applier, self.group, &self.context.status).await
+            manage_membership(self.raft, self.applier, self.link, self.group, &self.context.status).await
         };
         let [first_sender, second_sender] =
             self.group.list_peers().map(|index| send_chunks(self.link, index));
@@ -340,7 +351,7 @@ impl Leader<'_> {
                 }
                 () = async { sleep(REJECTION_RETRY_DELAY).await }, if deferred_batch.is_some() => {}
             }
-            if !term.has_quorum(self.group.get_quorum_timeout()) {
+            if !term.has_quorum(term.get_session_timeout(self.group)) {
                 return tracing::warn!("ending the session, since no quorum responds");
             }
             batcher.queue.renew_activation();

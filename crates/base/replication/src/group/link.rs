@@ -73,6 +73,8 @@ pub struct Link {
     endpoint: Endpoint,
     keys: [PublicKey; REPLICA_COUNT as usize],
     next_id: AtomicU64,
+    /// By peer index. It includes the responses that no caller waits for, but none of another lineage.
+    response_counts: [AtomicU64; REPLICA_COUNT as usize],
     /// By peer index and request id.
     pending: Mutex<HashMap<(u8, u64), oneshot::Sender<Response>>>,
 }
@@ -121,6 +123,7 @@ impl Link {
             endpoint,
             keys,
             next_id,
+            response_counts: Default::default(),
             pending,
         });
         Ok((link.clone(), LinkReceiver { link, status, events, fragments: Default::default() }))
@@ -128,6 +131,10 @@ impl Link {
 
     pub fn is_connected(&self, peer_index: u8) -> bool {
         self.endpoint.is_connected(&self.keys[peer_index as usize])
+    }
+
+    pub fn count_responses(&self, peer_index: u8) -> u64 {
+        self.response_counts[usize::from(peer_index)].load(Ordering::Relaxed)
     }
 
     /// Sends `request` at once, so that requests leave in the order of the calls.
@@ -255,6 +262,8 @@ impl LinkReceiver {
             self.status.lock().peer_releases.insert(peer_index, release);
             if lineage == self.link.lineage {
                 self.link.holder.merge_holder(holder);
+                self.link.response_counts[usize::from(peer_index)]
+                    .fetch_add(matches!(body, Body::Response(_)).into(), Ordering::Relaxed);
             }
             match body {
                 Body::Request(request) => {

@@ -1,10 +1,13 @@
-//! The leader's demotion of a lost replica, and its promotion when it has caught up.
+//! The leader's demotion of a lost replica, and its promotion when it responds again.
 //!
 //! With two voters, or one, every commit is on all of them. A committed change to that membership is followed by a marker,
 //! which lets a replica start with a marked voter as its only peer. The marker's removal is committed before any promotion,
 //! so a voter whose log has the marker in force holds every commit.
+//!
+//! The loss of a marked voter stops the group. So only a replica that a start could not ask for its position is demoted, and
+//! one that merely lags keeps its vote. See `journal/demoted-replicas.md`.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use openraft::{ChangeMembers, async_runtime::watch::WatchReceiver};
 use parking_lot::Mutex;
@@ -12,6 +15,8 @@ use parking_lot::Mutex;
 use super::{
     Raft,
     applier::Applier,
+    link::{Link, REQUEST_TIMEOUT},
+    messages::Request,
     types::{Command, Voters},
 };
 use crate::{GroupConfig, REPLICA_COUNT, Status};
@@ -27,9 +32,11 @@ impl GroupConfig {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Health {
-    /// It has responded since the previous check, and has all that was committed then.
+    /// It has acknowledged a Raft request since the previous check, and has all that was committed then.
     Current,
+    /// It has responded to some request since the previous check.
     Lagging,
+    Silent,
     Lost,
 }
 
@@ -48,7 +55,10 @@ fn choose_change(voters: &Voters, marked_voters: &Voters, health: [Health; 3]) -
         let is_one_lost = current.len() == 2 && list_replicas(Health::Lost).len() == 1;
         return is_one_lost.then_some(Change::SetVoters(current));
     }
-    match current.difference(voters).next().filter(|_| voters.is_subset(&current)) {
+    // Two voters still commit without the third, but one would wait for the second.
+    let candidates =
+        if voters.len() == 2 { &current | &list_replicas(Health::Lagging) } else { current.clone() };
+    match candidates.difference(voters).next().filter(|_| voters.is_subset(&current)) {
         Some(_) if !marked_voters.is_empty() => Some(Change::MarkVoters(Voters::new())),
         Some(learner) => Some(Change::SetVoters(voters.iter().chain([learner]).copied().collect())),
         None => (marked_voters != voters).then(|| Change::MarkVoters(voters.clone())),
@@ -59,27 +69,35 @@ fn choose_change(voters: &Voters, marked_voters: &Voters, health: [Health; 3]) -
 pub async fn manage_membership(
     raft: &Raft,
     applier: &Applier,
+    link: &Arc<Link>,
     group: &GroupConfig,
     status: &Mutex<Status>,
 ) -> Infallible {
     let (metrics, mut silent_counts) = (raft.data_metrics(), [0; REPLICA_COUNT as usize]);
     loop {
         let previous = metrics.borrow_watched().clone();
+        let previous_counts =
+            group.list_peers().map(|peer_index| (peer_index, link.count_responses(peer_index)));
         tokio::time::sleep(group.get_check_interval()).await;
         let latest = metrics.borrow_watched().clone();
         let mut health = [Health::Current; REPLICA_COUNT as usize];
-        for peer_index in group.list_peers() {
+        for (peer_index, previous_count) in previous_counts {
             let [previous_ack, latest_ack] = [&previous, &latest]
                 .map(|metrics| metrics.heartbeat.as_ref().and_then(|times| *times.get(&peer_index)?));
             let matched_id = latest.replication.as_ref().and_then(|ids| *ids.get(&peer_index)?);
             let silent_count = &mut silent_counts[peer_index as usize];
-            *silent_count =
-                if latest_ack == previous_ack { CHECKS_PER_TIMEOUT.min(*silent_count + 1) } else { 0 };
+            let is_silent = link.count_responses(peer_index) == previous_count;
+            *silent_count = if is_silent { CHECKS_PER_TIMEOUT.min(*silent_count + 1) } else { 0 };
             health[peer_index as usize] = match *silent_count {
-                0 if matched_id >= previous.last_applied => Health::Current,
+                0 if latest_ack != previous_ack && matched_id >= previous.last_applied => Health::Current,
+                0 => Health::Lagging,
                 CHECKS_PER_TIMEOUT => Health::Lost,
-                _ => Health::Lagging,
+                _ => Health::Silent,
             };
+            if latest_ack == previous_ack {
+                // Unlike a Raft request, it does not wait for the peer's disk.
+                drop(link.send_request(peer_index, Request::GetPosition, REQUEST_TIMEOUT));
+            }
         }
         status.lock().current_replicas =
             (0..REPLICA_COUNT).filter(|index| health[*index as usize] == Health::Current).collect();
@@ -126,7 +144,12 @@ mod tests {
     fn demote_a_lost_replica_only_beside_two_current_ones() {
         let expected = [Change::SetVoters([0, 2].into()), Change::MarkVoters([0, 2].into())];
         assert_eq!(list_changes(&[0, 1, 2], &[], [Current, Lost, Current]), expected);
-        for health in [[Current, Lost, Lagging], [Current, Lost, Lost], [Current, Lagging, Current]] {
+        for health in [
+            [Current, Lost, Lagging],
+            [Current, Lost, Lost],
+            [Current, Lagging, Current],
+            [Current, Silent, Current],
+        ] {
             assert_eq!(list_changes(&[0, 1, 2], &[], health), []);
         }
     }
@@ -141,6 +164,14 @@ mod tests {
         assert_eq!(list_changes(&[0], &[0], [Current, Current, Lost]), expected);
         let expected = [Change::MarkVoters([].into()), Change::SetVoters([0, 1, 2].into())];
         assert_eq!(list_changes(&[0, 1], &[0, 1], [Current; 3]), expected);
-        assert_eq!(list_changes(&[0, 1], &[0, 1], [Current, Current, Lagging]), []);
+        assert_eq!(list_changes(&[0, 1], &[0, 1], [Current, Current, Silent]), []);
+    }
+
+    #[test]
+    fn promote_a_lagging_replica_only_beside_two_current_voters() {
+        let expected = [Change::MarkVoters([].into()), Change::SetVoters([0, 1, 2].into())];
+        assert_eq!(list_changes(&[0, 1], &[0, 1], [Current, Current, Lagging]), expected);
+        assert_eq!(list_changes(&[0, 1], &[0, 1], [Current, Lagging, Lagging]), []);
+        assert_eq!(list_changes(&[0], &[0], [Current, Lagging, Lagging]), []);
     }
 }

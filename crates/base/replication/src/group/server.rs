@@ -2,7 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
+use openraft::{
+    async_runtime::watch::WatchReceiver,
+    raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest},
+};
 use parking_lot::Mutex;
 
 use super::{
@@ -186,6 +189,16 @@ impl Server {
                     || matches!(vote_gate, VoteGate::Minimum(min_id) if last_id < min_id)
                 {
                     return Ok(Response::Refused(Refusal::Recovering));
+                }
+                // Openraft grants it once the lease has expired, as after a stall of either replica. The request shows that
+                // the two are connected, so the next heartbeat renews the lease or reveals a later term.
+                let metrics = raft.server_metrics().borrow_watched().clone();
+                if is_pre_vote && metrics.state.is_leader() {
+                    return Ok(Response::Vote {
+                        vote: metrics.vote.into(),
+                        is_granted: false,
+                        last_id: None,
+                    });
                 }
                 let request = VoteRequest {
                     vote: vote.into(),

@@ -99,6 +99,49 @@ fn elect_a_leader_with_a_demoted_replica_after_the_loss_of_a_voter() {
 }
 
 #[test]
+fn elect_a_leader_with_a_replica_that_has_not_caught_up_since_its_demotion() {
+    let mut cluster = start_cluster();
+    let demoted_index = list_peers(cluster.wait_for_leader())[0];
+    let voters = list_peers(demoted_index);
+    cluster.set_isolated(demoted_index, true);
+    wait_for_voters(&cluster, &voters);
+    cluster.send_command(demoted_index, &Command::SetDiskStalled(true));
+    cluster.probe_replica(demoted_index);
+    cluster.write_records(20, 0);
+
+    cluster.set_isolated(demoted_index, false);
+    for index in voters {
+        cluster.wait_for_report(index, |report| report.voters.len() == ALL.len());
+    }
+    cluster.kill_replicas(&[cluster.wait_for_leader()]);
+    cluster.send_command(demoted_index, &Command::SetDiskStalled(false));
+
+    cluster.write_records(20, 0);
+    cluster.check_records();
+}
+
+#[test]
+fn keep_the_session_through_a_pause_of_either_of_two_voters() {
+    let mut cluster = start_cluster();
+    cluster.kill_replicas(&[2]);
+    wait_for_voters(&cluster, &[0, 1]);
+    cluster.kill_replicas(&[0, 1]);
+    cluster.options.iter_mut().for_each(|options| options.demotion_timeout = Duration::from_secs(3_600));
+    cluster.start_replicas(&[0, 1]);
+    cluster.write_records(20, 0);
+    let expected_session = cluster.wait_for_session();
+
+    for paused_index in [0, 1] {
+        cluster.set_paused(paused_index, true);
+        std::thread::sleep(OBSERVATION_PERIOD);
+        cluster.set_paused(paused_index, false);
+        cluster.write_records(20, 0);
+        assert_eq!(cluster.wait_for_session(), expected_session, "paused_index {paused_index}");
+    }
+    cluster.check_records();
+}
+
+#[test]
 fn pass_the_session_on_from_a_leader_whose_disk_has_stalled() {
     let mut cluster = Cluster::start_with(|options| options.demotion_timeout = Duration::from_secs(5));
     wait_for_voters(&cluster, &ALL);
