@@ -113,7 +113,6 @@ pub fn run_node_with_services<C: Core + 'static>(
     let completions = mpsc::unbounded_channel();
     let (log_sender, mut log_exit) = start_log_thread(log, completions.0.clone())?;
     let setup = CoreSetup {
-        core,
         configuration,
         trusted_peers: trusted_peers.into_iter().collect(),
         storage: Box::new(LocalStorage { log_sender, changes_file: config.get_changes_file() }),
@@ -127,7 +126,7 @@ pub fn run_node_with_services<C: Core + 'static>(
             log_result = &mut log_exit => log_result?.context("the log has failed"),
         }
     };
-    let result = run_core(&process, setup, run_services, wait_for_stop);
+    let result = run_core(&process, setup, std::future::ready(Ok(core)), run_services, wait_for_stop);
     if !log_exit.is_terminated() {
         log_exit.blocking_recv()?.context("the log has failed")?;
         tracing::info!(name = config.name, "stopped");

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
     task::JoinSet,
 };
 use vireo_crypto::{PublicKey, SigningKey};
@@ -43,17 +43,12 @@ impl Replica<'_> {
         let (config, data_directory) = (self.process.config, &self.process.config.data_directory);
         let cache = session.get_cache();
         let event_cache = std::thread::spawn(move || cache.map(EventCache::open).unwrap_or_default());
-        // The files are current once a read has returned.
-        let entries = self.runtime.block_on(session.read_log(LOG_DIRECTORY))?;
-        check_log_entries(data_directory, &entries)?;
-        let log_receipt_time = self.runtime.block_on(session.read_receipt_time(LOG_DIRECTORY))?;
+        self.runtime.block_on(session.wait_until_readable())?;
         let mut configuration = self.initial_configuration.clone();
         read_changes(&config.get_changes_file(), &mut configuration)?;
         let market =
             Arc::new(UpdatesFile::in_directory(data_directory).update_market(self.initial_market.clone())?);
         let held_header = read_held_header(data_directory)?;
-        let venue_lists =
-            self.runtime.block_on(VenueLists::open(self.venues_file.clone(), data_directory, session))?;
 
         let front_ends = list_front_ends(config);
         let source = MembersSource {
@@ -68,25 +63,40 @@ impl Replica<'_> {
             watch::channel(Directory { market: market.clone(), credentials, lineage });
         let (ledger_clock, trusted_peers) = (LedgerClock::default(), members.list_api_keys().collect());
 
-        let entries = Vec::from_iter(entries.into_iter().map(|entry| entry.bytes));
-        let node = self.process.create_context(configuration.clone(), entries.into_iter());
-        let (own_key, seed) = (node.signing_key.get_public_key(), node.seed.clone());
-        let table = self.runtime.block_on(session.open_table())?;
-        let event_cache = event_cache.join().expect("decoding does not panic");
-        let core = GatewayCore::new(node, table, market.clone(), members, event_cache)?
-            .with_anonymous_key(derive_anonymous_key(&self.process.secret).get_public_key())
-            .with_held_header(held_header)
-            .with_host_clock(|_| SystemClock.get_unix_time_ms())
-            .with_takeover(session.get_start_kind() == StartKind::Takeover)
-            .with_directory(directory_sender.clone())
-            .with_sessions(source.sessions.clone(), source.front_end_keys.clone())
-            .with_front_end_clocks(ledger_clock.clone(), log_receipt_time)
-            .with_venue_lists(venue_lists);
-        let core = self.runtime.block_on(core.with_archives(session, data_directory))?;
-        let core = MarketFollower::new(core, market, SessionMarketStore(session.clone()), own_key, &seed)
-            .with_observer(move |core, now_ms, market| {
-                update_directory(core, now_ms, market, &source, &directory_sender)
-            });
+        let (sessions, front_end_keys) = (source.sessions.clone(), source.front_end_keys.clone());
+        let is_takeover = session.get_start_kind() == StartKind::Takeover;
+        let recover_core = || {
+            let entries = self.runtime.block_on(session.read_log(LOG_DIRECTORY))?;
+            check_log_entries(data_directory, &entries)?;
+            let log_receipt_time = self.runtime.block_on(session.read_receipt_time(LOG_DIRECTORY))?;
+            let venue_lists =
+                self.runtime.block_on(VenueLists::open(self.venues_file.clone(), data_directory, session))?;
+            let entries = Vec::from_iter(entries.into_iter().map(|entry| entry.bytes));
+            let node = self.process.create_context(configuration.clone(), entries.into_iter());
+            let (own_key, seed) = (node.signing_key.get_public_key(), node.seed.clone());
+            let table = self.runtime.block_on(session.open_table())?;
+            let event_cache = event_cache.join().expect("decoding does not panic");
+            let core = GatewayCore::new(node, table, market.clone(), members, event_cache)?
+                .with_anonymous_key(derive_anonymous_key(&self.process.secret).get_public_key())
+                .with_held_header(held_header)
+                .with_host_clock(|_| SystemClock.get_unix_time_ms())
+                .with_takeover(is_takeover)
+                .with_directory(directory_sender.clone())
+                .with_sessions(sessions, front_end_keys)
+                .with_front_end_clocks(ledger_clock.clone(), log_receipt_time)
+                .with_venue_lists(venue_lists);
+            anyhow::Ok((self.runtime.block_on(core.with_archives(session, data_directory))?, own_key, seed))
+        };
+        let (core_sender, core_receiver) = oneshot::channel();
+        let create_core = async {
+            let (core, own_key, seed) = core_receiver.await??;
+            let (store, directory_sender) = (SessionMarketStore(session.clone()), directory_sender.clone());
+            Ok(MarketFollower::new(core, market.clone(), store, own_key, &seed).with_observer(
+                move |core, now_ms, market| {
+                    update_directory(core, now_ms, market, &source, &directory_sender)
+                },
+            ))
+        };
 
         let completions = mpsc::unbounded_channel();
         let storage = Box::new(SessionStorage {
@@ -96,14 +106,8 @@ impl Replica<'_> {
             is_active: false,
         });
         let holder = create_lease_holder(session.clone());
-        let setup = CoreSetup {
-            core,
-            configuration: configuration.clone(),
-            trusted_peers,
-            storage,
-            completions,
-            holder,
-        };
+        let setup =
+            CoreSetup { configuration: configuration.clone(), trusted_peers, storage, completions, holder };
 
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(config.worker_thread_count)
@@ -136,7 +140,15 @@ impl Replica<'_> {
             }
             Ok(())
         };
-        let result = run_core(&self.process, setup, run_services, wait_for_stop);
+        let result = std::thread::scope(|scope| {
+            // A dial and the lease take four round trips. Any other start opens no port before it has checked its log.
+            if is_takeover {
+                scope.spawn(|| drop(core_sender.send(recover_core())));
+            } else {
+                drop(core_sender.send(Ok(recover_core()?)));
+            }
+            run_core(&self.process, setup, create_core, run_services, wait_for_stop)
+        });
         runtime.shutdown_timeout(FRONT_END_STOP_TIMEOUT);
         result
     }
