@@ -133,6 +133,7 @@ pub(crate) struct Context {
     pub log_clock: LogClock,
     pub requests: RequestHistory,
     pub events: EventBuffer,
+    pub event_backlog: crate::event_backlog::EventBacklog,
     pub metrics: crate::metrics::Metrics,
     pub replies: Replies,
 }
@@ -205,12 +206,7 @@ impl Context {
             self.metrics.count_event(&kind);
         }
         if let Some(member) = &self.accounts[account].member {
-            self.events.push_event(
-                self.now_ms,
-                |index| &self.accounts[index].api_keys,
-                account,
-                EncodedEvent::new(member, &kind, receipt.as_deref()),
-            );
+            self.route_event(account, &kind, EncodedEvent::new(member, &kind, receipt.as_deref()));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::{
     context::{Caller, TARGET_MESSAGE_BYTES},
 };
 
-const MAX_RETAINED_EVENTS: usize = 1 << 17;
+pub(crate) const MAX_RETAINED_EVENTS: usize = 1 << 17;
 const RETENTION_MS: u64 = 60_000;
 /// Above this size, an event that its readers have acknowledged is dropped at once.
 const MAX_READ_BYTES: usize = 4 << 20;

@@ -15,6 +15,7 @@ mod copies;
 mod credit;
 mod dealers;
 mod distributions;
+mod event_backlog;
 mod event_buffer;
 mod event_cache;
 mod failures;

@@ -14,7 +14,8 @@ use super::{
 /// The number of certified headers that a reader keeps between polls.
 pub const MAX_CACHED_HEADERS: usize = 8;
 
-/// Each status is complete, so it replaces any earlier one. An event may be repeated after a [`StreamItem::Reset`].
+/// Each status is complete, so it replaces any earlier one. An event may be repeated after a [`StreamItem::Reset`], and a
+/// request may then precede events that are older.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EventKind {
     /// To a client, whenever the state of its order changes.

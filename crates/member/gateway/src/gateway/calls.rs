@@ -294,6 +294,7 @@ impl GatewayCore {
             }
             Call::GetBalances { .. } => Ok(Some(Reply::Balances(get_balances(context, account)))),
             Call::GetStreamHead { .. } => {
+                context.release_account_events(account);
                 Ok(Some(Reply::StreamHead(get_stream_head(context, caller, account))))
             }
             Call::ListFailures { after_tag, .. } => {
@@ -351,6 +352,7 @@ impl GatewayCore {
             ))),
             Call::CheckMarket { min_height } => check_market(context, min_height),
             Call::PollEvents(poll) => {
+                context.release_polled_events(&caller.key);
                 context.events.add_poll(context.now_ms, caller, poll);
                 Ok(None)
             }

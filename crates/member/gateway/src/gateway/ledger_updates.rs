@@ -265,6 +265,7 @@ impl GatewayCore {
         if is_catch_up {
             tracing::info!(height = header.height, "caught up with the ledger");
             report_pending_trades(context);
+            context.close_event_backlog();
         }
         context.advance_run();
         context.review_credit(header.ledger_time_ms);

@@ -121,6 +121,7 @@ impl GatewayCore {
             log_clock: LogClock::NEW,
             requests: RequestHistory::default(),
             events: EventBuffer::new(rng.random()),
+            event_backlog: Default::default(),
             metrics: Default::default(),
             replies: Default::default(),
             configuration: node.configuration,
@@ -169,6 +170,9 @@ impl GatewayCore {
     pub fn with_takeover(mut self, is_takeover: bool) -> Self {
         if is_takeover && self.context.credit.is_recovery_logged {
             self.context.credit.recovery = Recovery::Complete;
+        }
+        if is_takeover {
+            self.context.venues.request_polls();
         }
         self.context.is_takeover = is_takeover;
         self

@@ -156,10 +156,14 @@ impl DealerWindows {
     pub fn record_overdue(&mut self, now_ms: u64, dealer: PublicKey) {
         let period_ms = self.get_period_ms();
         let auctions = self.auctions.entry(dealer).or_default();
-        let has_stalled = (auctions.completion_times_ms.back())
-            .is_some_and(|time_ms| time_ms + self.quote_timeout_ms / 2 <= now_ms);
-        let return_window =
-            has_stalled.then_some((STALL_PERIOD_COUNT * auctions.completion_times_ms.len()) as f64);
+        let period_count = match auctions.completion_times_ms.back() {
+            Some(time_ms) => {
+                (time_ms + self.quote_timeout_ms / 2 <= now_ms).then_some(auctions.completion_times_ms.len())
+            }
+            // The stall has preceded this process, so only the orders since its start show the rate.
+            None => Some(auctions.open_count),
+        };
+        let return_window = period_count.map(|count| (STALL_PERIOD_COUNT * count) as f64);
         auctions.remove_old_completions(now_ms, period_ms);
         let late = self.late_dealers.entry(dealer).or_insert_with(|| LateDealer {
             window: BASE_WINDOW + auctions.completion_times_ms.len() as f64,
@@ -291,5 +295,18 @@ mod tests {
         complete_auction(&mut windows, 3_000, 5_600);
 
         assert_eq!(windows.count_credits(&dealers[0]), 64 + 3_000);
+    }
+
+    #[test]
+    fn derive_the_window_from_the_open_auctions_if_the_stall_has_preceded_the_start() {
+        let (mut windows, dealers) = (DealerWindows::default(), [PublicKey([1; 32])]);
+        windows.advance(0, 1_000);
+        (0..1_000).for_each(|_| windows.add_auction(&dealers));
+        windows.record_overdue(1_250, dealers[0]);
+        assert_eq!(windows.count_credits(&dealers[0]), 0);
+
+        windows.remove_auction(1_500, 0, &dealers, |_| true);
+
+        assert_eq!(windows.count_credits(&dealers[0]), 64 + 2_000 - 999);
     }
 }

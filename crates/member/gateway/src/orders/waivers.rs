@@ -40,11 +40,14 @@ impl Progress {
         (index, Sender { member, is_assigned, .. }): (usize, Sender),
         report: OverdueReport,
     ) -> Vec<Action> {
-        let (Attempt { order, reports, .. }, now_ms) = (&mut self.attempts[index], conditions.now_ms);
+        let (Attempt { order, reports, sent_ms, .. }, now_ms) =
+            (&mut self.attempts[index], conditions.now_ms);
+        // An earlier report is of a continued attempt, which has waited through the outage and not behind other auctions.
+        let shows_queue = is_assigned && now_ms >= *sent_ms + conditions.quote_timeout_ms;
         let mut is_any_confirmed = false;
         for &dealer in order.terms.list_dealers(report.dealers) {
             is_any_confirmed |= health.record_overdue(now_ms, member, dealer);
-            if is_assigned {
+            if shows_queue {
                 health.windows.record_overdue(now_ms, dealer);
             }
         }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use vireo_gateway::api::*;
-use vireo_market::messages::ToMember;
+use vireo_market::messages::{ToMember, ToVenue, get_coordinator_index};
 use vireo_protocol::{
     Mode, Stream,
     rpc::{LedgerRequest, Query, ReadRequest},
@@ -148,4 +148,91 @@ fn refuse_a_held_call_after_a_second_without_the_ledger() {
     fixture.run_for(1_040);
 
     assert!(refusal_count.get() > 0);
+}
+
+/// Returns a network in which the best dealer's successor has over 2 MB of events to repeat, with their number.
+fn create_event_backlog() -> (Fixture, usize) {
+    let mut fixture = Fixture::new_funded(1);
+    (0..200).for_each(|_| fixture.deposit_notes(DEALERS[1], "USD", &[MILLION; 100]));
+    fixture.run_for(500);
+    fixture.resend_calls();
+    fixture.run_for(10);
+    let event_count = fixture.events.iter().filter(|event| event.member.as_str() == DEALERS[1]).count();
+    fixture.take_over(DEALERS[1]);
+    fixture.events.clear();
+    (fixture, event_count)
+}
+
+#[test]
+fn show_a_request_before_the_events_that_a_successor_repeats() {
+    let (mut fixture, event_count) = create_event_backlog();
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(300);
+    fixture.deposit_notes(DEALERS[1], "USD", &[MILLION]);
+
+    fixture.resend_calls();
+    fixture.wait_for_settlement("a", DEALERS[1]);
+
+    let events = Vec::from_iter(fixture.events.iter().filter(|event| event.member.as_str() == DEALERS[1]));
+    assert!(matches!(events[0].kind, EventKind::Request(_)), "the first event is {:?}", events[0].kind);
+    let payments = events.iter().filter(|event| matches!(event.kind, EventKind::Payment { .. }));
+    let heights = Vec::from_iter(payments.map(|event| event.receipt.as_ref().unwrap().get_header().height));
+    assert!(heights.len() > event_count && heights.is_sorted(), "heights {heights:?}");
+}
+
+#[test]
+fn place_the_stream_head_after_the_events_that_a_successor_repeats() {
+    let (mut fixture, event_count) = create_event_backlog();
+
+    let call = Call::GetStreamHead { member: parse_member(DEALERS[1]), min_height: 0 };
+    let Ok(Reply::StreamHead(head)) = fixture.send_call(DEALERS[1], call) else { panic!("expected a head") };
+
+    assert_eq!(head.live_cursor.sequence, event_count as u64);
+}
+
+#[test]
+fn send_no_order_to_a_coordinator_that_was_lost_with_the_predecessor() {
+    let (mut fixture, round_count) = (Fixture::new_funded(1), Rc::new(Cell::new(0)));
+    let lost_nodes = [0, 1].map(|venue| get_decision_node(venue, get_coordinator_index(venue)));
+    let count = round_count.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| {
+        let is_lost = lost_nodes.contains(&envelope.peer);
+        count.set(
+            count.get() + usize::from(is_lost && matches!(envelope.decode(), Ok(ToVenue::Orders { .. }))),
+        );
+        !is_lost && !lost_nodes.contains(sender)
+    });
+    fixture.take_over(CLIENT);
+    fixture.resend_calls();
+    fixture.run_for(450);
+
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+
+    fixture.wait_for_settlement("a", DEALERS[1]);
+    assert_eq!(round_count.get(), 0);
+}
+
+#[test]
+fn limit_no_dealer_for_an_overdue_auction_of_the_predecessor() {
+    const ORDER_COUNT: usize = 100;
+    let (mut fixture, late_gateway) = (Fixture::new_funded(1), get_gateway(DEALERS[0]));
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; ORDER_COUNT]);
+    let _messages = hold_messages(&mut fixture, move |sender, envelope| {
+        *sender == late_gateway && envelope.channel == Channel::ToVenue
+    });
+    fixture.submit_order(&create_order("a", MILLION, Mode::Proven)).unwrap();
+    fixture.run_for(800);
+    fixture.take_over(CLIENT);
+    fixture.run_for(100);
+    // The restored order continues with the next header, and is reported 1,250 ms after its start.
+    fixture.submit_deposit(CLIENT, "USD", &[MILLION]);
+    fixture.run_for(500);
+
+    for index in 0..ORDER_COUNT {
+        fixture.start_order(&create_order(&index.to_string(), MILLION, Mode::Proven));
+    }
+    fixture.run_for(400);
+
+    let events = fixture.events.iter().filter(|event| event.member.as_str() == DEALERS[1]);
+    assert_eq!(events.filter(|event| matches!(event.kind, EventKind::Request(_))).count(), ORDER_COUNT + 1);
 }
