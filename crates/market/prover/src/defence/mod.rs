@@ -17,6 +17,7 @@
 mod clock;
 mod job;
 mod metrics;
+mod pacing;
 #[cfg(test)]
 mod tests;
 mod witnesses;
@@ -35,6 +36,7 @@ use vireo_protocol::{
 use self::{
     clock::LedgerClock,
     job::DefenceTask,
+    pacing::{Backlog, Pacer},
     witnesses::{StoredWitness, TradeKey, WitnessStore, get_trade_key},
 };
 pub use self::{
@@ -115,8 +117,9 @@ pub struct Defender {
     taken: BTreeSet<(u64, Digest)>,
     queue: BTreeSet<QueueKey>,
     last_answer_ms: Option<u64>,
-    /// On local time.
-    next_job_ms: u64,
+    pacer: Pacer,
+    /// An estimate of the ledger's present time, which `clock` trails while events are unread.
+    latest_time_ms: u64,
     running_job_count: usize,
     started_job_count: u64,
 }
@@ -130,13 +133,14 @@ impl Defender {
         seed: &Secret,
     ) -> Option<Self> {
         let slot = configuration.find_slot(node_key).filter(|slot| slot.venue == venue)?;
+        let turn_ms = (configuration.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS);
         Some(Self {
             venue,
             member_index: slot.index,
             is_decision_node: slot.committee == VenueCommittee::Decision,
             is_absent: Default::default(),
             seed: seed.derive_secret("vireo/defender", &()),
-            turn_ms: (configuration.parameters.response_window_ms / 20).clamp(1, MAX_TURN_MS),
+            turn_ms,
             ledger_time_ms: 0,
             clock: LedgerClock::default(),
             store: WitnessStore::default(),
@@ -147,7 +151,8 @@ impl Defender {
             taken: BTreeSet::new(),
             queue: BTreeSet::new(),
             last_answer_ms: None,
-            next_job_ms: 0,
+            pacer: Pacer::new(&configuration.parameters, turn_ms.div_ceil(4)),
+            latest_time_ms: 0,
             running_job_count: 0,
             started_job_count: 0,
             configuration,
@@ -157,6 +162,16 @@ impl Defender {
     /// Takes a later configuration, whose decision committees may have certified a batch.
     pub fn set_configuration(&mut self, configuration: Arc<Configuration>) {
         self.configuration = configuration;
+    }
+
+    /// Sets how short of CPU time the machine is, from 0 to 100. A burst is spread over a longer time as it grows.
+    pub fn set_cpu_pressure_percent(&mut self, percent: u64) {
+        self.pacer.cpu_pressure_percent = percent.min(100);
+    }
+
+    /// Sets the present ledger time, so that a node which reads its events late does not overestimate its slack.
+    pub fn set_latest_time_ms(&mut self, ledger_time_ms: u64) {
+        self.latest_time_ms = ledger_time_ms;
     }
 
     pub fn get_witness_count(&self) -> usize {
@@ -264,8 +279,10 @@ impl Defender {
         }
         self.end_due_turns(time_ms);
         let mut jobs = Vec::new();
-        while self.get_next_job_ms().is_some_and(|job_ms| job_ms <= now_ms) {
-            jobs.push(self.create_job(now_ms));
+        while let Some(backlog) = self.find_startable_backlog()
+            && self.pacer.compute_start_ms(backlog) <= now_ms
+        {
+            jobs.push(self.create_job(now_ms, time_ms.max(self.latest_time_ms), backlog));
         }
         jobs
     }
@@ -292,7 +309,7 @@ impl Defender {
         due_ms
             .and_then(|due_ms| self.clock.convert_to_local_ms(due_ms))
             .into_iter()
-            .chain(self.get_next_job_ms())
+            .chain(self.find_startable_backlog().map(|backlog| self.pacer.compute_start_ms(backlog)))
             .min()
     }
 
@@ -434,26 +451,24 @@ impl Defender {
         }
     }
 
-    /// A short queue waits for `next_job_ms`, so that a steady flow of challenges makes few submissions.
-    fn get_next_job_ms(&self) -> Option<u64> {
-        let is_long = self.queue.len() >= QUOTES_PER_JOB / 4;
-        (!self.queue.is_empty() && self.running_job_count < MAX_RUNNING_JOBS).then_some(if is_long {
-            0
-        } else {
-            self.next_job_ms
-        })
+    /// Returns `None` if the queue is empty, or no further job may run.
+    fn find_startable_backlog(&self) -> Option<Backlog> {
+        let &(deadline_ms, ..) = self.queue.first().filter(|_| self.running_job_count < MAX_RUNNING_JOBS)?;
+        Some(Backlog { claim_count: self.queue.len(), deadline_ms })
     }
 
-    fn create_job(&mut self, now_ms: u64) -> DefenceJob {
+    fn create_job(&mut self, now_ms: u64, time_ms: u64, backlog: Backlog) -> DefenceJob {
+        let max_claim_count = self.pacer.compute_job_size(time_ms, backlog, self.store.get_witness_count());
         let (mut tasks, mut quote_count) = (Vec::new(), 0);
         while quote_count < QUOTES_PER_JOB
+            && tasks.len() < max_claim_count
             && let Some((_, _, trade_digest)) = self.queue.pop_first()
         {
             let Challenge { claim, witnesses, .. } = &self.challenges[&trade_digest];
             quote_count += witnesses.iter().map(StoredWitness::get_quote_count).max().unwrap_or(1);
             tasks.push(DefenceTask { claim: *claim, trade_digest, witnesses: witnesses.clone() });
         }
-        self.next_job_ms = now_ms + self.turn_ms / 4;
+        self.pacer.record_job(now_ms, time_ms, tasks.len());
         self.running_job_count += 1;
         self.started_job_count += 1;
         let seed = self.seed.derive_secret("vireo/defence-job", &self.started_job_count);

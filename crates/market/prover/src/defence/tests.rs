@@ -31,6 +31,7 @@ struct Flood {
     ledger_us_per_claim: u64,
     /// The ledger halts for this long as soon as it has accepted the challenges.
     halt_ms: u64,
+    cpu_pressure_percent: u64,
 }
 
 const HEALTHY: Flood = Flood {
@@ -39,6 +40,7 @@ const HEALTHY: Flood = Flood {
     slow_answer_interval_ms: None,
     ledger_us_per_claim: 500,
     halt_ms: 0,
+    cpu_pressure_percent: 0,
 };
 
 #[derive(Debug)]
@@ -46,6 +48,8 @@ struct Outcome {
     /// On ledger time.
     slowest_answer_ms: u64,
     proved_counts: [usize; 14],
+    /// The most claims whose jobs started in one second.
+    peak_claims_per_second: usize,
 }
 
 impl Outcome {
@@ -107,6 +111,7 @@ fn run_flood(flood: Flood) -> Outcome {
     let mut open_trades: BTreeSet<_> = (0..CLAIM_COUNT).map(compute_trade_digest).collect();
     let mut defenders: Vec<_> = (0..14).map(|index| create_defender(&configuration, index)).collect();
     for defender in &mut defenders {
+        defender.set_cpu_pressure_percent(flood.cpu_pressure_percent);
         (0..CLAIM_COUNT / CLAIMS_PER_BATCH).for_each(|index| defender.insert_batch(0, create_batch(index)));
         open_trades
             .iter()
@@ -120,7 +125,7 @@ fn run_flood(flood: Flood) -> Outcome {
             let start_ms = queue.back().map_or(now_ms, |(done_ms, _)| now_ms.max(*done_ms));
             queue.push_back((start_ms + trades.len() as u64 * cost_us / 1_000, trades));
         };
-    let mut proved_counts = [0; 14];
+    let (mut proved_counts, mut counts_by_second) = ([0; 14], BTreeMap::<u64, usize>::new());
     for now_ms in (0..flood.halt_ms + 30_000).step_by(STEP_MS as usize) {
         let ledger_time_ms = now_ms.saturating_sub(flood.halt_ms);
         for (index, defender) in defenders.iter_mut().enumerate() {
@@ -151,6 +156,7 @@ fn run_flood(flood: Flood) -> Outcome {
             }
             for job in defender.advance(now_ms) {
                 proved_counts[index] += job.tasks.len();
+                *counts_by_second.entry(now_ms / 1_000).or_default() += job.tasks.len();
                 let trades = job.tasks.iter().map(|task| task.trade_digest).collect();
                 push_work(&mut jobs[index], now_ms, trades, PROVING_US_PER_CLAIM);
             }
@@ -168,7 +174,9 @@ fn run_flood(flood: Flood) -> Outcome {
         }
         if open_trades.is_empty() {
             assert!(defenders.iter().all(|defender| defender.get_next_deadline_ms().is_none()));
-            let outcome = Outcome { slowest_answer_ms: ledger_time_ms, proved_counts };
+            let peak_claims_per_second = counts_by_second.into_values().max().unwrap_or(0);
+            let outcome =
+                Outcome { slowest_answer_ms: ledger_time_ms, proved_counts, peak_claims_per_second };
             println!("{outcome:?}, {} proofs", outcome.count_proofs());
             return outcome;
         }
@@ -230,6 +238,95 @@ fn prove_nothing_again_during_a_halt_that_outlasts_the_response_window() {
             outcome.slowest_answer_ms <= 10_000 && outcome.count_proofs() < CLAIM_COUNT * 2,
             "{outcome:?}"
         );
+    }
+}
+
+const PAUSED_UNDER_PRESSURE: Flood =
+    Flood { silent_nodes: &[0, 1, 7, 8], is_silence_detected: true, cpu_pressure_percent: 100, ..HEALTHY };
+
+#[test]
+fn spread_a_flood_over_a_third_of_the_response_window_under_cpu_pressure() {
+    let outcome = run_flood(PAUSED_UNDER_PRESSURE);
+    assert!(outcome.peak_claims_per_second <= CLAIM_COUNT / 6, "{outcome:?}");
+    assert!(
+        outcome.slowest_answer_ms <= 11_000 && outcome.count_proofs() < CLAIM_COUNT * 21 / 20,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn keep_a_ledger_busy_that_needs_most_of_the_response_window_under_cpu_pressure() {
+    for ledger_us_per_claim in [2_500, 3_500, 5_000, 6_000] {
+        let outcome = run_flood(Flood { ledger_us_per_claim, ..PAUSED_UNDER_PRESSURE });
+        let min_duration_ms = CLAIM_COUNT as u64 * ledger_us_per_claim / 1_000;
+        assert!(outcome.slowest_answer_ms <= min_duration_ms + 1_000, "{outcome:?}");
+    }
+}
+
+#[test]
+fn take_over_from_faulty_members_under_cpu_pressure() {
+    for (silent_nodes, slow_answer_interval_ms) in
+        [(&[0, 1, 7, 8][..], None), (&[0, 1], Some(1_000)), (&[0, 1, 2, 3, 4, 5, 6, 7, 8], None)]
+    {
+        let outcome =
+            run_flood(Flood { silent_nodes, slow_answer_interval_ms, cpu_pressure_percent: 100, ..HEALTHY });
+        assert!(outcome.slowest_answer_ms <= 20_000, "{outcome:?}");
+    }
+}
+
+/// Returns an instruction node under the full CPU pressure that holds `claim_count` claims and is first for each.
+fn create_sole_defender(claim_count: usize) -> Defender {
+    let mut defender = create_defender(&TestNetwork::default().configuration, 0);
+    defender.set_cpu_pressure_percent(100);
+    defender.set_absent_members(std::array::from_fn(|member| member != 0));
+    (0..claim_count / CLAIMS_PER_BATCH).for_each(|index| defender.insert_batch(0, create_batch(index)));
+    defender
+}
+
+/// Completes each job at once until none starts at `now_ms`, and returns the number of claims in them.
+fn count_started_claims(defender: &mut Defender, now_ms: u64) -> usize {
+    let mut claim_count = 0;
+    while let jobs = defender.advance(now_ms)
+        && !jobs.is_empty()
+    {
+        for job in jobs {
+            claim_count += job.tasks.len();
+            let trades = job.tasks.iter().map(|task| (task.trade_digest, true)).collect();
+            defender.complete_job(now_ms, DefenceResult { submission: None, trades });
+        }
+    }
+    claim_count
+}
+
+#[test]
+fn prove_without_a_pause_when_the_challenges_are_read_after_the_target_time() {
+    for (latest_time_ms, expected_range) in
+        [(0, 1..=CLAIM_COUNT / 20), (10_000, CLAIM_COUNT - 128..=CLAIM_COUNT)]
+    {
+        let mut defender = create_sole_defender(CLAIM_COUNT);
+        defender.set_latest_time_ms(latest_time_ms);
+        (0..CLAIM_COUNT)
+            .for_each(|index| defender.handle_event(0, 0, &create_challenge(compute_trade_digest(index))));
+        let claim_count = count_started_claims(&mut defender, 0);
+        assert!(expected_range.contains(&claim_count), "{claim_count} at latest_time_ms {latest_time_ms}");
+    }
+}
+
+#[test]
+fn keep_up_with_a_fifth_of_the_claims_of_a_venue_when_they_are_challenged_one_by_one() {
+    // The venue makes 1,000 claims a second.
+    let mut defender = create_sole_defender(24_000);
+    let mut started_count = 0;
+    for index in 0..1_000 {
+        let (now_ms, reference) = (index as u64 * 5, create_reference(compute_trade_digest(index)));
+        let (challenger, response_deadline_ms) = (PublicKey([0; 32]), now_ms + 30_000);
+        defender.handle_event(
+            now_ms,
+            now_ms,
+            &Event::ClaimChallenged { reference, challenger, response_deadline_ms },
+        );
+        started_count += count_started_claims(&mut defender, now_ms);
+        assert!(index + 1 - started_count <= 75, "{started_count} of {index} claims have started");
     }
 }
 

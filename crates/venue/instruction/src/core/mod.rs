@@ -20,7 +20,7 @@ use vireo_protocol::{
     wire::{Channel, Envelope, Outbox},
 };
 use vireo_prover::{CertifiedBatch, DefenceResult, Defender};
-use vireo_runtime::{Budget, Budgets, Core, Effects, Input, Priority};
+use vireo_runtime::{Budget, Budgets, Core, CpuPressure, Effects, Input, Priority};
 
 use self::{changes::KeyShareSource, signing::ReceivedProposal};
 use crate::{
@@ -306,6 +306,7 @@ impl Core for InstructionCore {
             deadlines.push(self.supervise_leader(now_ms, &mut effects.outbox));
         }
         if self.is_subscribed && self.resume_ms.is_none() {
+            self.defender.set_latest_time_ms(self.client.estimate_ledger_time_ms(now_ms));
             for job in self.defender.advance(now_ms) {
                 effects.spawn_job(Priority::Urgent, move || Completion::Evidence(job.run()));
             }
@@ -320,6 +321,10 @@ impl Core for InstructionCore {
         deadlines.extend([self.client.get_next_deadline_ms(), self.next_state_read_ms, self.resume_ms]);
         self.next_deadline_ms =
             deadlines.into_iter().flatten().min().map(|deadline_ms| deadline_ms.max(now_ms));
+    }
+
+    fn set_cpu_pressure(&mut self, pressure: CpuPressure) {
+        self.defender.set_cpu_pressure_percent(pressure.get_percent());
     }
 
     fn get_next_deadline_ms(&self) -> Option<u64> {
