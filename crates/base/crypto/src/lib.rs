@@ -24,7 +24,7 @@ pub use bytes::ParseHexError;
 pub use commitment::{Blinding, Commitment, InvalidCommitment, InvalidOpening, Opening, commit_all};
 pub use hash::{Digest, EXPANSION_WORD_COUNT, hash, hash_all, sum_expansions};
 pub use hint::{DecodingHint, EncodedPoints, HintTable, compute_commitment_hints, compute_signature_hints};
-pub use merkle::{MerklePath, MerkleTree};
+pub use merkle::{MerklePath, MerkleTree, compute_merkle_roots};
 pub use opening_batch::{InvalidItem, OpeningBatch};
 pub use point::{Point, compress_all, decompress_all, decompress_with_hints};
 pub use proof::{

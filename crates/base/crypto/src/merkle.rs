@@ -10,6 +10,8 @@ use crate::{Digest, hash::hash_all_keyed};
 const LEAF_KEY: &[u8; 32] = b"vireo/merkle/leaf/v1............";
 const NODE_KEY: &[u8; 32] = b"vireo/merkle/node/v1............";
 const ROOT_KEY: &[u8; 32] = b"vireo/merkle/root/v1............";
+/// Paths are hashed in groups of this many, which fit in the CPU's cache.
+const PATHS_PER_GROUP: usize = 256;
 
 fn hash_leaf(leaf: &Digest) -> Digest {
     Digest(blake3::keyed_hash(LEAF_KEY, &leaf.0).into())
@@ -113,4 +115,81 @@ impl MerklePath {
         }
         siblings.next().is_none().then(|| hash_root(&node, self.leaf_count))
     }
+}
+
+/// The state of one path on its way from the leaf to the root.
+struct PathWalk<'a> {
+    node: Digest,
+    index: u32,
+    /// The number of nodes in the level of `node`.
+    width: u32,
+    path: &'a MerklePath,
+    unused_siblings: &'a [Digest],
+    is_malformed: bool,
+}
+
+impl PathWalk<'_> {
+    /// Moves up to the next parent that has two children, and returns its encoding. Returns `None` at the top node.
+    fn take_next_pair(&mut self) -> Option<[u8; 64]> {
+        while self.width > 1 && !self.is_malformed {
+            let (index, width) = (self.index, self.width);
+            (self.index, self.width) = (index / 2, width.div_ceil(2));
+            if index ^ 1 < width {
+                let sibling = self.unused_siblings.split_off_first();
+                self.is_malformed = sibling.is_none();
+                let children = if index % 2 == 1 { [sibling?, &self.node] } else { [&self.node, sibling?] };
+                return Some(encode_node(children[0], children[1]));
+            }
+        }
+        None
+    }
+
+    /// Returns the top node and the leaf count of a finished walk, or `None` if its path is malformed.
+    fn get_top(&self) -> Option<(Digest, u32)> {
+        (!self.is_malformed && self.unused_siblings.is_empty()).then_some((self.node, self.path.leaf_count))
+    }
+}
+
+/// Computes [`MerklePath::compute_root`] of each path and its leaf, together.
+///
+/// Each level is hashed in vector lanes, and a node that adjacent paths share is hashed once.
+pub fn compute_merkle_roots<'a>(
+    paths: impl IntoIterator<Item = &'a MerklePath>,
+    leaves: &[Digest],
+) -> Vec<Option<Digest>> {
+    let create_walk = |(path, node): (&'a MerklePath, Digest)| PathWalk {
+        node,
+        index: path.index,
+        width: path.leaf_count,
+        path,
+        unused_siblings: &path.siblings,
+        is_malformed: path.index >= path.leaf_count,
+    };
+    let (mut paths, mut roots) = (paths.into_iter(), Vec::with_capacity(leaves.len()));
+    let (mut pairs, mut pair_indexes) = (Vec::new(), Vec::new());
+    for leaves in leaves.chunks(PATHS_PER_GROUP) {
+        let nodes = hash_all_keyed(LEAF_KEY, leaves.iter().map(|leaf| &leaf.0));
+        let mut walks: Vec<_> = paths.by_ref().take(leaves.len()).zip(nodes).map(create_walk).collect();
+        assert_eq!(walks.len(), leaves.len(), "each leaf has a path");
+        loop {
+            for (walk_index, walk) in walks.iter_mut().enumerate() {
+                let Some(pair) = walk.take_next_pair() else { continue };
+                if pairs.last() != Some(&pair) {
+                    pairs.push(pair);
+                }
+                pair_indexes.push((walk_index, pairs.len() - 1));
+            }
+            if pairs.is_empty() {
+                break;
+            }
+            let parents = hash_all_keyed(NODE_KEY, pairs.iter());
+            pair_indexes.drain(..).for_each(|(walk_index, index)| walks[walk_index].node = parents[index]);
+            pairs.clear();
+        }
+        for walks in walks.chunk_by(|left, right| left.get_top() == right.get_top()) {
+            let root = walks[0].get_top().map(|(top, leaf_count)| hash_root(&top, leaf_count));
+            roots.extend(std::iter::repeat_n(root, walks.len()));
+        }
+    }
+    roots
 }

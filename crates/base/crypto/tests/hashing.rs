@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use vireo_crypto::{Backend, Digest, MerklePath, MerkleTree, Secret, hash, sum_expansions};
+use vireo_crypto::{
+    Backend, Digest, MerklePath, MerkleTree, Secret, compute_merkle_roots, hash, sum_expansions,
+};
 
 fn create_leaves(leaf_count: u32) -> Vec<Digest> {
     (0..leaf_count).map(|index| hash("leaf", &index)).collect()
@@ -65,6 +67,35 @@ fn bind_the_leaf_index_and_leaf_count_to_a_merkle_path() {
             extended.siblings.push(Digest::default());
             assert_eq!(extended.compute_root(leaf), None);
         }
+    }
+}
+
+#[test]
+fn compute_the_roots_of_valid_and_malformed_paths_together_like_one_by_one() {
+    let (mut paths, mut leaves) = (Vec::new(), Vec::new());
+    for leaf_count in (1..=18).chain([600]) {
+        let tree_leaves = create_leaves(leaf_count);
+        let tree = MerkleTree::new(tree_leaves.clone());
+        paths.extend((0..tree_leaves.len()).map(|index| tree.create_path(index)));
+        leaves.extend(tree_leaves);
+    }
+    let mutations: [fn(&mut MerklePath, &mut Digest); 8] = [
+        |_, _| {},
+        |_, leaf| leaf.0[0] ^= 1,
+        |path, _| path.index ^= 1,
+        |path, _| path.index = path.leaf_count,
+        |path, _| path.leaf_count += 1,
+        |path, _| path.siblings.push(Digest::default()),
+        |path, _| _ = path.siblings.pop(),
+        |path, _| path.siblings.iter_mut().rev().take(1).for_each(|sibling| sibling.0[0] ^= 1),
+    ];
+    // With a step above 1, each mutated path is adjacent to valid ones that share its upper nodes.
+    for (mutate, step) in mutations.into_iter().flat_map(|mutate| [(mutate, 1), (mutate, 3)]) {
+        let (mut paths, mut leaves) = (paths.clone(), leaves.clone());
+        paths.iter_mut().zip(&mut leaves).step_by(step).for_each(|(path, leaf)| mutate(path, leaf));
+        let expected: Vec<_> =
+            paths.iter().zip(&leaves).map(|(path, leaf)| path.compute_root(leaf)).collect();
+        assert_eq!(compute_merkle_roots(&paths, &leaves), expected);
     }
 }
 

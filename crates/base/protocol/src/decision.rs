@@ -1,7 +1,9 @@
 //! What a decision committee certifies about an auction. It holds no plaintext and no loser's identity.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vireo_crypto::{Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, hash, hash_all};
+use vireo_crypto::{
+    Commitment, Digest, MerklePath, Relation, Signature, SignatureBatch, compute_merkle_roots, hash, hash_all,
+};
 
 use crate::{
     Committed, Configuration, KeySet, NetworkId, QuorumError, Revision, Side, VenueCommittee, VenueId,
@@ -104,4 +106,12 @@ impl ProvedDecision {
     pub fn compute_root(&self) -> Option<Digest> {
         self.path.compute_root(&self.decision.compute_digest())
     }
+}
+
+/// Computes [`ProvedDecision::compute_root`] of `decisions` together.
+pub fn compute_decision_roots<'a>(
+    decisions: impl Iterator<Item = &'a ProvedDecision> + Clone,
+) -> Vec<Option<Digest>> {
+    let digests = compute_decision_digests(decisions.clone().map(|proved| &proved.decision));
+    compute_merkle_roots(decisions.map(|proved| &proved.path), &digests)
 }

@@ -7,6 +7,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use rayon::prelude::*;
+use vireo_crypto::compute_merkle_roots;
 use vireo_protocol::{
     CertifiedBlock, CertifiedHeader, ChangeError, Configuration, DiscardedHistory, Header, HeaderId,
     HeldHeader, LedgerFork, QuorumError, Receipt, ReceiptError, Stream, compute_record_digests,
@@ -249,13 +250,12 @@ impl Verifier {
 
 /// Checks that each record is part of its block's header.
 fn check_record_roots(blocks: &[BlockRecords]) -> Result<(), ResponseError> {
-    let records = blocks.iter().flat_map(|block| &block.records).map(|proved| &proved.record);
-    let mut digests = compute_record_digests(records).into_iter();
+    let list_proved = || blocks.iter().flat_map(|block| &block.records);
+    let digests = compute_record_digests(list_proved().map(|proved| &proved.record));
+    let mut roots = compute_merkle_roots(list_proved().map(|proved| &proved.path), &digests).into_iter();
     for BlockRecords { certificate, records, .. } in blocks {
-        for (proved, digest) in records.iter().zip(&mut digests) {
-            if proved.path.compute_root(&digest) != Some(certificate.header.record_root) {
-                return Err(ReceiptError::WrongRecords { height: certificate.header.height }.into());
-            }
+        if roots.by_ref().take(records.len()).any(|root| root != Some(certificate.header.record_root)) {
+            return Err(ReceiptError::WrongRecords { height: certificate.header.height }.into());
         }
     }
     Ok(())

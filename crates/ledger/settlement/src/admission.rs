@@ -4,7 +4,7 @@ use vireo_crypto::PublicKey;
 use vireo_ledger_rules::{ClaimStatus, ClaimSummary, ValidationError, check_shape};
 use vireo_protocol::{
     BondBalance, ChallengeBatch, ChangeAction, Configuration, EncodedSubmission, EvidenceBatch, Nullifier,
-    ProvedDecision, Signed, Submission,
+    ProvedDecision, Signed, Submission, compute_decision_roots,
     limits::MAX_SUBMISSION_BYTES,
     rpc::{InvalidReason, SubmitStatus},
 };
@@ -22,6 +22,9 @@ const SCHEME_OVERLAP_MS: u64 = 60_000;
 pub trait LedgerHints {
     fn get_ledger_time_ms(&self) -> u64;
     fn get_claim(&self, nullifier: &Nullifier) -> Option<ClaimSummary>;
+    fn get_claims(&self, nullifiers: &[Nullifier]) -> Vec<Option<ClaimSummary>> {
+        nullifiers.iter().map(|nullifier| self.get_claim(nullifier)).collect()
+    }
     fn get_bond(&self, account: &PublicKey) -> BondBalance;
 }
 
@@ -116,15 +119,18 @@ type Priority = Result<(u64, Vec<DisputeSubject>), SubmitStatus>;
 /// Any certified decision makes valid evidence, whichever claim it names. So an item counts only if its decision
 /// is that of its claim.
 fn prioritize_evidence(hints: &impl LedgerHints, batch: &EvidenceBatch) -> Priority {
-    let is_decision_of = |proved: &ProvedDecision, claim: &ClaimSummary| {
-        let root = proved.compute_root();
+    let is_decision_of = |proved: &ProvedDecision, root, claim: &ClaimSummary| {
         let certificate = batch.certificates.iter().find(|certificate| Some(certificate.root) == root);
         proved.decision.trade_digest == claim.trade_digest
             && certificate.is_some_and(|certificate| certificate.venue == claim.venue)
     };
-    let claims: Vec<_> = (batch.evidence.iter())
-        .map(|item| (item, hints.get_claim(&item.claim)))
-        .filter(|(item, claim)| claim.is_none_or(|claim| is_decision_of(&item.decision, &claim)))
+    let claims = hints.get_claims(&Vec::from_iter(batch.evidence.iter().map(|item| item.claim)));
+    let roots = compute_decision_roots(batch.evidence.iter().map(|item| &item.decision));
+    let claims: Vec<_> = (batch.evidence.iter().zip(claims).zip(roots))
+        .filter(|((item, claim), root)| {
+            claim.is_none_or(|claim| is_decision_of(&item.decision, *root, &claim))
+        })
+        .map(|(item_and_claim, _)| item_and_claim)
         .collect();
     let deadline_ms =
         find_earliest_deadline(claims.iter().map(|(_, claim)| *claim), ClaimStatus::Challenged)?;
@@ -140,7 +146,7 @@ fn prioritize_challenges(
     hints: &impl LedgerHints,
     Signed { body: batch, signature }: &Signed<ChallengeBatch>,
 ) -> Priority {
-    let claims = batch.claims.iter().map(|claim| hints.get_claim(claim));
+    let claims = hints.get_claims(&batch.claims).into_iter();
     let deadline_ms = find_earliest_deadline(claims, ClaimStatus::Pending)?;
     if hints.get_bond(&batch.challenger).available < configuration.parameters.challenge_bond {
         return Err(BUSY);

@@ -63,7 +63,13 @@ impl StoreReader {
 
     /// A hint: returns the open claim of the order `nullifier`.
     pub fn get_claim(&self, nullifier: &Nullifier) -> Option<ClaimSummary> {
-        self.shared.claims.get_claims(&[*nullifier]).remove(0).map(|claim| claim.get_summary())
+        self.get_claims(&[*nullifier]).remove(0)
+    }
+
+    /// Returns [`Self::get_claim`] of each of `nullifiers`, under one lock.
+    pub fn get_claims(&self, nullifiers: &[Nullifier]) -> Vec<Option<ClaimSummary>> {
+        let claims = self.shared.claims.get_claims(nullifiers);
+        claims.iter().map(|claim| claim.as_ref().map(|claim| claim.get_summary())).collect()
     }
 
     /// A hint: returns the bond balance of `account`.

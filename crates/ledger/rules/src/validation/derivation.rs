@@ -9,9 +9,9 @@ use vireo_crypto::{
 use vireo_protocol::{
     AssetId, Backing, Configuration, DecisionCertificate, DecodedValues, EvidenceBatch, InputNote,
     InstructionBatch, KeySet, LineLegs, LineValues, Memo, Note, Nullifier, Output, PartyEffects, Payment,
-    PaymentEffects, PaymentKind, ProvedDecision, Ranking, Rules, Submission, Trade, TradeEffects,
-    TradeReference, append_ranking, compute_batch_context, compute_note_ids, compute_order_nullifiers,
-    compute_score, decompress_trades, list_input_assets,
+    PaymentEffects, PaymentKind, Ranking, Rules, Submission, Trade, TradeEffects, TradeReference,
+    append_ranking, compute_batch_context, compute_decision_roots, compute_note_ids,
+    compute_order_nullifiers, compute_score, decompress_trades, list_input_assets,
 };
 
 use super::{
@@ -125,7 +125,7 @@ pub(super) fn derive_instructions(
             if (proved.decision.trade_digest, proved.decision.ranking) != (summary.trade_digest, ranking) {
                 return Err(ValidationError::DecisionMismatch { index });
             }
-            certificates.find_key_set(proved, index)?;
+            certificates.find_key_set(proved.compute_root(), index)?;
         }
         let reference = TradeReference {
             nullifier: nullifiers[index],
@@ -209,8 +209,9 @@ fn derive_evidence(
     let scores =
         decisions.flat_map(|decision| [&decision.ranking.winner].into_iter().chain(&decision.rivals));
     let mut scores = decompress_all(&Vec::from_iter(scores.copied()))?.into_iter();
-    for (index, evidence) in batch.evidence.iter().enumerate() {
-        let key_set = certificates.find_key_set(&evidence.decision, index)?;
+    let roots = compute_decision_roots(batch.evidence.iter().map(|evidence| &evidence.decision));
+    for (index, (evidence, root)) in batch.evidence.iter().zip(roots).enumerate() {
+        let key_set = certificates.find_key_set(root, index)?;
         let decision = &evidence.decision.decision;
         let winner = scores.next().expect("each decision has a winner");
         append_ranking(relation, decision.ranking.side, winner, scores.by_ref().take(decision.rivals.len()));
@@ -277,10 +278,9 @@ impl<'a> CertificateUsage<'a> {
         Self { certificates, is_used: vec![false; certificates.len()] }
     }
 
-    /// Returns the signers of the first certificate that covers `proved`, the decision of item `index`.
-    fn find_key_set(&mut self, proved: &ProvedDecision, index: usize) -> Result<KeySet, ValidationError> {
-        let certificate_index = proved
-            .compute_root()
+    /// Returns the signers of the first certificate that has `root`, which the decision of item `index` implies.
+    fn find_key_set(&mut self, root: Option<Digest>, index: usize) -> Result<KeySet, ValidationError> {
+        let certificate_index = root
             .and_then(|root| self.certificates.iter().position(|certificate| certificate.root == root))
             .ok_or(ValidationError::MissingCertificate { index })?;
         self.is_used[certificate_index] = true;

@@ -49,6 +49,10 @@ impl LedgerHints for StoreReader {
         self.get_claim(nullifier)
     }
 
+    fn get_claims(&self, nullifiers: &[Nullifier]) -> Vec<Option<ClaimSummary>> {
+        self.get_claims(nullifiers)
+    }
+
     fn get_bond(&self, account: &PublicKey) -> BondBalance {
         self.get_bond(account)
     }
