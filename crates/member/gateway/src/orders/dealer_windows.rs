@@ -23,6 +23,9 @@ const MIN_COMPLETION_COUNT: usize = 32;
 /// A dealer that returns from a stall gets a window of this many periods of its earlier completions, which releases the
 /// orders that have waited for its takeover. It can still answer all those auctions before they end.
 const STALL_PERIOD_COUNT: usize = 2;
+/// A dealer has stalled if the last half of the quote timeout has less than its period's completions, divided by this.
+/// Auctions that it had answered before still complete after a venue's failover.
+const STALL_DIVISOR: usize = 8;
 /// A window that grows by this factor in a period has yet to reach the dealer's capacity.
 const MIN_GROWTH_RATIO: f64 = 1.25;
 /// The queue of a saturated dealer holds its window, divided by this.
@@ -156,12 +159,13 @@ impl DealerWindows {
     pub fn record_overdue(&mut self, now_ms: u64, dealer: PublicKey) {
         let period_ms = self.get_period_ms();
         let auctions = self.auctions.entry(dealer).or_default();
-        let period_count = match auctions.completion_times_ms.back() {
-            Some(time_ms) => {
-                (time_ms + self.quote_timeout_ms / 2 <= now_ms).then_some(auctions.completion_times_ms.len())
-            }
+        let times_ms = &auctions.completion_times_ms;
+        let recent_count = times_ms.len()
+            - times_ms.partition_point(|time_ms| time_ms + self.quote_timeout_ms / 2 <= now_ms);
+        let period_count = match times_ms.len() {
             // The stall has preceded this process, so only the orders since its start show the rate.
-            None => Some(auctions.open_count),
+            0 => Some(auctions.open_count),
+            count => (recent_count * STALL_DIVISOR < count).then_some(count),
         };
         let return_window = period_count.map(|count| (STALL_PERIOD_COUNT * count) as f64);
         auctions.remove_old_completions(now_ms, period_ms);
@@ -295,6 +299,22 @@ mod tests {
         complete_auction(&mut windows, 3_000, 5_600);
 
         assert_eq!(windows.count_credits(&dealers[0]), 64 + 3_000);
+    }
+
+    #[test]
+    fn count_a_dealer_as_stalled_although_a_few_of_its_auctions_have_just_completed() {
+        for (recent_count, expected_window) in [(10, Some(2_020.0)), (500, None)] {
+            let (mut windows, dealers) = (DealerWindows::default(), [PublicKey([1; 32])]);
+            windows.advance(0, 1_000);
+            for end_ms in (1_000..2_000).chain(std::iter::repeat_n(2_400, recent_count)) {
+                windows.add_auction(&dealers);
+                windows.remove_auction(end_ms, 900, &dealers, |_| true);
+            }
+
+            windows.record_overdue(2_500, dealers[0]);
+
+            assert_eq!(windows.late_dealers[&dealers[0]].return_window, expected_window);
+        }
     }
 
     #[test]
