@@ -35,3 +35,35 @@ Inserting requests into each reader's own sequence was rejected on paper: retent
 ## Why the election is no shorter
 
 A follower cannot tell a lost leader from one that has stalled. A false takeover costs 0.5 to 1.6 s, so a shorter timeout than the present 0.5 to 0.6 s would lose more on a busy machine than it gains in a site's loss.
+
+## Page faults
+
+A profile of the successor showed that **70% of the rebuild was the kernel clearing huge pages.** A fresh one cost 2.7 ms a MiB on that virtual machine, whose host must back it first. I had expected decoding and hash tables.
+A standby now touches six times its log's size, less one segment, whenever that has grown by a quarter. The allocator never returns memory, so the takeover finds it.
+A quiet gateway's standby touches little or nothing. Touching it only at an election was rejected: a stall of a shared machine would start that in every standby at once.
+
+The four-site log also showed a window that did not reopen: a few auctions of the busiest dealer completed after their venue's failover, so it did not count as stalled.
+It now does if the last T/2 has under an eighth of the period's completions. That was measured only together with the prefault.
+
+## Results
+
+Each cell is three alternating runs of development builds at 900 orders a second, on 8 CPUs of a machine with a load average over 100. **They are no clean timing results.** Every order settled at the best quote, and none was refused.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The four in the table above, on `2x3x3` | A client gateway's session to active, ms | 398, 432, 385 | 347, 330, 319 |
+| | The busiest dealer's | 594, 503, 532 | 455, 540, 437 |
+| | Late orders of about 1,800 that were due 0.5 to 2.5 s after the cut | 1,016, 697, 725 | 1,523, 778, 465 |
+| The prefault and the stall rule, on `2x2x2` | The busiest dealer's session to active, ms | 536, 613, 518 | 481, 415, 360 |
+| | Late orders, likewise | 626, 591, 446 | 490, 332, 415 |
+| | The largest gateway's peak, MiB | 263, 270, 240 | 306, 292, 292 |
+
+Only the overlapping dial shortens the start in the first rows. The run with 1,523 also had late orders before the cut, so the first changes show no gain in that count. The poll, the windows and the backlog
+have only their deterministic tests: this load repeats far fewer events, and needs smaller windows. In the last six runs, at least 98.7% of the orders that were due from 1.5 s after the cut on were on time, as before it.
+
+## What stands in the way
+
+- **The election and the start are about 1 s of round trips and timeouts,** even for an idle gateway: 0.65 s, and 0.35 s for ten round trips. So orders that are due within about 0.7 s of the cut are late.
+- **The busiest dealer's successor repeats its state's history.** On four sites, 1.4 of its 1.6 s were decoding and applying. A standby that keeps a running core would remove that, at the cost of applying every change three times.
+- **The backlog drains at only 1.6 times the load** of 5,000 orders a second.
+- **Claims that end during a takeover are late,** since their gateway reports them.

@@ -7,6 +7,7 @@ mod held_header;
 mod history_check;
 mod members;
 mod session;
+mod standby_heap;
 mod storage;
 mod uplink;
 
@@ -29,6 +30,7 @@ pub use self::storage::create_storage_config;
 use self::{
     history_check::{StoredHistory, wait_for_discarded_history},
     members::MembersSource,
+    standby_heap::StandbyHeap,
     uplink::GatewayUplink,
 };
 use crate::{front_end::FrontEnd, venue_lists::StandbyVenues};
@@ -154,11 +156,14 @@ impl<'a> Replica<'a> {
         })
     }
 
-    /// Compares the files outside the data directory with those of the active replica.
+    /// Compares the files outside the data directory with those of the active replica, and prepares the heap for a takeover.
     async fn maintain_standby(&self) -> Infallible {
         let (data_directory, mut digest_cache) = (&self.process.config.data_directory, Default::default());
+        let mut heap = StandbyHeap::default();
         loop {
             tokio::time::sleep(STANDBY_CHECK_INTERVAL).await;
+            // A prune or a snapshot can remove a file meanwhile, and the next check repeats this one.
+            _ = heap.prefault_for_log(data_directory);
             StandbyVenues(self.venues_file.clone()).update_file(data_directory);
             let problem = members::compare_with_active(&self.members_file, data_directory, &mut digest_cache)
                 .err()
