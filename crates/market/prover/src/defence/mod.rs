@@ -454,11 +454,11 @@ impl Defender {
     /// Returns `None` if the queue is empty, or no further job may run.
     fn find_startable_backlog(&self) -> Option<Backlog> {
         let &(deadline_ms, ..) = self.queue.first().filter(|_| self.running_job_count < MAX_RUNNING_JOBS)?;
-        Some(Backlog { claim_count: self.queue.len(), deadline_ms })
+        Some(Backlog { claim_count: self.queue.len(), deadline_ms, witness_count: self.get_witness_count() })
     }
 
     fn create_job(&mut self, now_ms: u64, time_ms: u64, backlog: Backlog) -> DefenceJob {
-        let max_claim_count = self.pacer.compute_job_size(time_ms, backlog, self.store.get_witness_count());
+        let max_claim_count = self.pacer.compute_job_size(time_ms, backlog);
         let (mut tasks, mut quote_count) = (Vec::new(), 0);
         while quote_count < QUOTES_PER_JOB
             && tasks.len() < max_claim_count
@@ -468,7 +468,7 @@ impl Defender {
             quote_count += witnesses.iter().map(StoredWitness::get_quote_count).max().unwrap_or(1);
             tasks.push(DefenceTask { claim: *claim, trade_digest, witnesses: witnesses.clone() });
         }
-        self.pacer.record_job(now_ms, time_ms, tasks.len());
+        self.pacer.record_job(now_ms, time_ms, backlog, tasks.len());
         self.running_job_count += 1;
         self.started_job_count += 1;
         let seed = self.seed.derive_secret("vireo/defence-job", &self.started_job_count);

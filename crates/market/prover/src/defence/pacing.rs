@@ -1,7 +1,7 @@
 //! When a defender's jobs start, and how many claims each takes.
 //!
 //! A claim's evidence costs the network about a tenth of its trade, so a window of claims that are defended at once
-//! would stop all trading for seconds. The queue is therefore spread evenly up to a target time early in the response
+//! would stop all trading for seconds. A burst is therefore spread evenly up to a target time early in the response
 //! window, and from that time on it is proved without a pause. The schedule never waits for the ledger, so a network
 //! that is too slow for it always has evidence queued, and loses no time. See `journal/challenge-bursts.md`.
 
@@ -18,6 +18,8 @@ const MAX_TARGET_PERCENT: u64 = 33;
 const MIN_CLAIMS_PER_JOB: usize = 32;
 /// A shorter queue waits for a whole interval, so that a steady flow of challenges makes few submissions.
 const LONG_QUEUE_CLAIMS: usize = 128;
+/// A queue of more jobs of the steady size is a burst.
+const MAX_STEADY_JOBS: usize = 4;
 
 /// The claims that a node has taken and not started to prove.
 #[derive(Clone, Copy)]
@@ -25,6 +27,8 @@ pub(super) struct Backlog {
     pub claim_count: usize,
     /// The earliest response deadline.
     pub deadline_ms: u64,
+    /// The claims that the venue has made in somewhat more than a challenge window.
+    pub witness_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -32,6 +36,7 @@ struct StartedJob {
     local_ms: u64,
     ledger_time_ms: u64,
     claim_count: usize,
+    is_burst_unfinished: bool,
 }
 
 pub(super) struct Pacer {
@@ -54,8 +59,26 @@ impl Pacer {
         }
     }
 
+    /// Returns one interval's share of `count` claims that are spread over `period_ms`.
+    fn compute_share(&self, count: usize, period_ms: u64) -> usize {
+        (count as u64 * self.interval_ms).div_ceil(period_ms.max(1)) as usize
+    }
+
+    /// Returns the claims for each interval with which five nodes keep up if every claim of the venue is challenged.
+    fn compute_steady_job_size(&self, backlog: Backlog) -> usize {
+        (self.compute_share(backlog.witness_count, self.challenge_window_ms) / DECISION_QUORUM)
+            .max(MIN_CLAIMS_PER_JOB)
+    }
+
     /// Returns the time from `ledger_time_ms` to the target of `backlog`.
+    ///
+    /// Only a burst has any. Spreading a steady flow would save no CPU time, and delay the claims that were challenged late.
     fn compute_slack_ms(&self, ledger_time_ms: u64, backlog: Backlog) -> u64 {
+        if !self.last_job.is_some_and(|job| job.is_burst_unfinished)
+            && backlog.claim_count <= MAX_STEADY_JOBS * self.compute_steady_job_size(backlog)
+        {
+            return 0;
+        }
         let target_percent =
             MIN_TARGET_PERCENT + (MAX_TARGET_PERCENT - MIN_TARGET_PERCENT) * self.cpu_pressure_percent / 100;
         backlog
@@ -75,20 +98,16 @@ impl Pacer {
     }
 
     /// Returns the most claims of a job that starts at `ledger_time_ms`: one interval's share of `backlog`.
-    ///
-    /// The venue made `witness_count` claims in somewhat more than a challenge window. Five nodes always keep up with
-    /// that rate, so that only a burst is spread, and claims that are challenged one by one settle without a delay.
-    pub fn compute_job_size(&self, ledger_time_ms: u64, backlog: Backlog, witness_count: usize) -> usize {
-        let compute_share = |count: usize, period_ms: u64| {
-            (count as u64 * self.interval_ms).div_ceil(period_ms.max(1)) as usize
-        };
-        let slack_ms = self.compute_slack_ms(ledger_time_ms, backlog);
-        compute_share(backlog.claim_count, slack_ms)
-            .max(compute_share(witness_count, self.challenge_window_ms) / DECISION_QUORUM)
-            .clamp(MIN_CLAIMS_PER_JOB, MAX_EVIDENCE_PER_BATCH)
+    pub fn compute_job_size(&self, ledger_time_ms: u64, backlog: Backlog) -> usize {
+        self.compute_share(backlog.claim_count, self.compute_slack_ms(ledger_time_ms, backlog))
+            .max(self.compute_steady_job_size(backlog))
+            .min(MAX_EVIDENCE_PER_BATCH)
     }
 
-    pub fn record_job(&mut self, local_ms: u64, ledger_time_ms: u64, claim_count: usize) {
-        self.last_job = Some(StartedJob { local_ms, ledger_time_ms, claim_count });
+    /// Records a job that has taken `claim_count` claims of `backlog`.
+    pub fn record_job(&mut self, local_ms: u64, ledger_time_ms: u64, backlog: Backlog, claim_count: usize) {
+        let is_burst_unfinished =
+            claim_count < backlog.claim_count && self.compute_slack_ms(ledger_time_ms, backlog) > 0;
+        self.last_job = Some(StartedJob { local_ms, ledger_time_ms, claim_count, is_burst_unfinished });
     }
 }

@@ -313,20 +313,26 @@ fn prove_without_a_pause_when_the_challenges_are_read_after_the_target_time() {
 }
 
 #[test]
-fn keep_up_with_a_fifth_of_the_claims_of_a_venue_when_they_are_challenged_one_by_one() {
-    // The venue makes 1,000 claims a second.
+fn prove_an_uneven_steady_flow_of_challenges_without_spreading_it() {
+    // The venue makes 1,000 claims a second, and this node is first for a fifth of them.
     let mut defender = create_sole_defender(24_000);
-    let mut started_count = 0;
-    for index in 0..1_000 {
-        let (now_ms, reference) = (index as u64 * 5, create_reference(compute_trade_digest(index)));
-        let (challenger, response_deadline_ms) = (PublicKey([0; 32]), now_ms + 30_000);
-        defender.handle_event(
-            now_ms,
-            now_ms,
-            &Event::ClaimChallenged { reference, challenger, response_deadline_ms },
+    let (mut now_ms, mut trade_digests) = (0, (0..).map(compute_trade_digest));
+    for claim_count in [100, 150, 100, 300, 120, 170] {
+        for reference in trade_digests.by_ref().take(claim_count).map(create_reference) {
+            let (challenger, response_deadline_ms) = (PublicKey([0; 32]), now_ms + 30_000);
+            defender.handle_event(
+                now_ms,
+                now_ms,
+                &Event::ClaimChallenged { reference, challenger, response_deadline_ms },
+            );
+        }
+        let started_count = count_started_claims(&mut defender, now_ms);
+        assert!(
+            started_count >= claim_count.min(170),
+            "{started_count} of {claim_count} claims have started"
         );
-        started_count += count_started_claims(&mut defender, now_ms);
-        assert!(index + 1 - started_count <= 75, "{started_count} of {index} claims have started");
+        assert_eq!(started_count + count_started_claims(&mut defender, now_ms + 375), claim_count);
+        now_ms += 750;
     }
 }
 
