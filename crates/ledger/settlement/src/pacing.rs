@@ -13,9 +13,10 @@ pub(crate) const MAX_BLOCK_INTERVAL_MS: u64 = 100;
 /// The time between a block and an empty child that starts or ends no window. It keeps ledger time moving.
 pub const IDLE_BLOCK_INTERVAL_MS: u64 = 500;
 
-/// The least time between two verification rounds, and the same if it kept growing up to [`CpuPressure::MAX`].
+/// The least time between two verification rounds, which applies up to [`MAX_FREQUENT_ROUND_PERCENT`] of pressure.
 pub(crate) const MIN_ROUND_INTERVAL_MS: u64 = 8;
-const MAX_ROUND_INTERVAL_MS: u64 = 56;
+/// Above it, the cost of frequent rounds outweighs their gain on a shared machine. See `journal/settlement-latency.md`.
+const MAX_FREQUENT_ROUND_PERCENT: u64 = 10;
 
 /// The time that one MiB of netting has for its verification at [`CpuPressure::MAX`]. See `journal/netting-beside-trading.md`.
 const MAX_NETTING_MS_PER_MIB: u64 = 640;
@@ -32,14 +33,13 @@ pub(crate) fn compute_block_interval_ms(pressure: CpuPressure) -> u64 {
 
 /// Returns the earliest start of the round after the one at `last_round_ms`. The latest block arrived at `last_block_ms`.
 ///
-/// A submission waits for the eleventh verifier and then for a block. A node that can afford two rounds in a block interval
-/// runs them regardless of blocks, whose times distant nodes cannot predict. Otherwise all nodes run one round between two
+/// A submission waits for the eleventh verifier and then for a block. A node with spare CPU time runs frequent rounds
+/// regardless of blocks, whose times distant nodes cannot predict. Otherwise all nodes run one round between two
 /// blocks, half an interval after the first. Without a block, rounds are one interval apart. Frequent blocks add at most half of one.
 pub(crate) fn compute_round_start_ms(pressure: CpuPressure, last_round_ms: u64, last_block_ms: u64) -> u64 {
     let interval_ms = compute_block_interval_ms(pressure);
-    let round_interval_ms = pressure.scale_interval_ms(MIN_ROUND_INTERVAL_MS, MAX_ROUND_INTERVAL_MS);
-    if 2 * round_interval_ms <= interval_ms {
-        last_round_ms + round_interval_ms
+    if pressure.get_percent() <= MAX_FREQUENT_ROUND_PERCENT {
+        last_round_ms + MIN_ROUND_INTERVAL_MS
     } else if last_block_ms > last_round_ms {
         last_block_ms.min(last_round_ms + interval_ms) + interval_ms / 2
     } else {

@@ -142,7 +142,8 @@ fn batch_submissions_into_paced_rounds() {
 fn space_rounds_by_the_cpu_pressure_unless_they_are_full() {
     for (byte_count, pressure, expected_ms) in [
         (100, CpuPressure::NONE, ROUND_INTERVAL_MS),
-        (MIB / 8, CpuPressure::from_percent(25), 20),
+        (MIB / 8, CpuPressure::from_percent(10), ROUND_INTERVAL_MS),
+        (MIB / 8, CpuPressure::from_percent(20), 36),
         (MIB / 8, CpuPressure::from_percent(50), 60),
         (MIB / 8, CpuPressure::MAX, MAX_BLOCK_INTERVAL_MS),
         (MIB, CpuPressure::MAX, 0),
