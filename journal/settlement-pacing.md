@@ -13,6 +13,7 @@ CPU pressure and 100 ms at the full pressure. `pacing.rs` has the rules.
 
 A submission needs the eleventh verifier, so twelve nodes with unrelated phases would make it wait 11/13 of a round's interval on average, against a half for one common phase.
 Each node therefore runs one round, half an interval after a block arrives. A first version ran a second one half an interval later, which finished too late for the next block.
+Nodes with spare CPU time have since [stopped waiting for blocks](settlement-latency.md).
 
 Every figure below is one run of `full` on 32 virtual cores of an Emerald Rapids Xeon, without link-time optimization between crates. Changes to other roles landed between the runs, so
 only the figures of the settlement nodes' own threads belong to these changes.
