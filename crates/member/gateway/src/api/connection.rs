@@ -21,7 +21,7 @@ use super::{
 
 /// How long a call waits for its reply before it is sent again.
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
-/// How long calls wait after a connection fails, before they dial again.
+/// The least time between two requests to dial a disconnected gateway.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a client with an open call waits in silence before it sends a heartbeat to a gateway with replicas. While
 /// those have no answer, the transport dials the other replicas.
@@ -143,7 +143,9 @@ pub(super) struct Connection {
     send_times: BTreeSet<(Instant, u64)>,
     /// The time of the last message from the gateway or the last heartbeat to it.
     silent_since: Instant,
-    /// When the calls that the last lost connection carried are sent again, unless a new one exists earlier.
+    /// No call is sent meanwhile. The transport would queue each copy, and deliver all of them to the starting gateway.
+    is_disconnected: bool,
+    /// The earliest time of the next request to dial.
     reconnect_time: Instant,
 }
 
@@ -158,6 +160,7 @@ impl Connection {
             calls: HashMap::new(),
             send_times: BTreeSet::new(),
             silent_since: now,
+            is_disconnected: false,
             reconnect_time: now,
         }
     }
@@ -180,6 +183,10 @@ impl Connection {
                 () = sleep_until(send_time.unwrap_or_else(Instant::now)), if send_time.is_some() => {}
                 () = sleep_until(self.silent_since + HEARTBEAT_INTERVAL), if has_replicas && send_time.is_some() => {
                     self.silent_since = Instant::now();
+                    self.link.send_heartbeat();
+                }
+                () = sleep_until(self.reconnect_time), if self.is_disconnected && send_time.is_some() => {
+                    self.reconnect_time = Instant::now() + RECONNECT_INTERVAL;
                     self.link.send_heartbeat();
                 }
             }
@@ -239,21 +246,14 @@ impl Connection {
                     Err(error) => tracing::warn!(%error, "the gateway sent an invalid response"),
                 }
             }
-            TransportEvent::Disconnected(_) => {
-                let reconnect_time = now + RECONNECT_INTERVAL;
-                self.reconnect_time = reconnect_time;
-                self.reschedule_calls(|time| time.min(reconnect_time));
-            }
+            TransportEvent::Disconnected(_) => self.is_disconnected = true,
             TransportEvent::Connected(_) => {
-                let reconnect_time = self.reconnect_time;
-                self.reschedule_calls(|time| if time <= reconnect_time { now } else { time });
+                if std::mem::take(&mut self.is_disconnected) {
+                    self.calls.values_mut().for_each(|(_, time)| *time = now);
+                    self.send_times = self.calls.keys().map(|call_id| (now, *call_id)).collect();
+                }
             }
         }
-    }
-
-    fn reschedule_calls(&mut self, get_send_time: impl Fn(Instant) -> Instant) {
-        self.calls.values_mut().for_each(|(_, time)| *time = get_send_time(*time));
-        self.send_times = self.calls.iter().map(|(call_id, (_, time))| (*time, *call_id)).collect();
     }
 
     fn handle_reply(&mut self, call_id: u64, reply: Result<Reply, ApiError>) {
@@ -317,9 +317,11 @@ impl Connection {
             if let Some(mut call) =
                 self.remove_call(call_id).filter(|call| !call.command.reply_sender.is_closed())
             {
-                call.copy_count += 1;
-                call.date = call.date.map(|date| Date { send_time: now, ..date });
-                due_calls.push((call_id, call.create_copy()));
+                if !self.is_disconnected {
+                    call.copy_count += 1;
+                    call.date = call.date.map(|date| Date { send_time: now, ..date });
+                    due_calls.push((call_id, call.create_copy()));
+                }
                 self.schedule_call(call_id, call, now + RESEND_INTERVAL);
             }
         }
@@ -328,5 +330,34 @@ impl Connection {
             let request = GatewayRequest(due_calls.by_ref().take(MAX_CALLS_PER_MESSAGE).collect());
             self.link.send_request(&request).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vireo_crypto::{Secret, SigningKey};
+    use vireo_transport::EndpointConfig;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn send_one_copy_of_each_call_that_has_waited_for_a_connection() {
+        let config = EndpointConfig::new(SigningKey::from_secret(&Secret::from_bytes([1; 32])));
+        let ((endpoint, events), gateway) = (Endpoint::start(config).await.unwrap(), PublicKey([2; 32]));
+        let mut connection = Connection::new(Link::Remote { endpoint, events, gateway, has_replicas: true });
+        let mut reply_receivers = Vec::new();
+        for _ in 0..100 {
+            let (reply_sender, reply_receiver) = oneshot::channel();
+            reply_receivers.push(reply_receiver);
+            connection.handle_event(TransportEvent::Disconnected(gateway));
+            connection.add_command(Command { call: Call::GetArrivalTime, reply_sender }, Instant::now());
+            tokio::time::advance(RECONNECT_INTERVAL).await;
+            connection.send_due_calls().await;
+        }
+
+        connection.handle_event(TransportEvent::Connected(gateway));
+        connection.send_due_calls().await;
+
+        assert_eq!(Vec::from_iter(connection.calls.values().map(|(call, _)| call.copy_count)), [1; 100]);
     }
 }
