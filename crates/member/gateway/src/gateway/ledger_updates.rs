@@ -147,7 +147,7 @@ impl GatewayCore {
     ) {
         let Self { context, orders, dealers, payments, watcher, .. } = self;
         let own_key = context.accounts[account].keys.get_account();
-        context.log.count_event();
+        context.log.count_event(receipt.get_header().height, receipt.proved.path.leaf_count);
         let debit = context.accounts[account].get_wallet().compute_debit(opened);
         context.accounts.update_funds(account).apply_event(opened);
         context.observe_credit_event(account, receipt.get_event(), opened);

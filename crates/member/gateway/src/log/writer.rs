@@ -29,6 +29,11 @@ const CHECKPOINT_BYTES_PER_CHANGE: usize = 30;
 const MAX_CHECKPOINT_BYTES_PER_CHANGE: usize = 200;
 /// A restart reads an event from the ledger again and opens it, which costs at least this many changes.
 const CHANGES_PER_EVENT: usize = 5;
+/// To serve one old event, a settlement node decodes and hashes its whole block. A checkpoint therefore also follows this
+/// many records in the blocks of the events, which is about what a node keeps in memory, or one for each
+/// [`CHECKPOINT_BYTES_PER_BLOCK_RECORD`] of the previous checkpoint. See `journal/power-loss.md`.
+const MIN_CHECKPOINT_BLOCK_RECORDS: usize = 70_000;
+const CHECKPOINT_BYTES_PER_BLOCK_RECORD: usize = 20;
 
 pub(crate) enum CheckpointProgress {
     /// The encoding so far.
@@ -56,6 +61,10 @@ pub(crate) struct LogWriter {
     is_entry_reserved: bool,
     generation: u64,
     change_count: usize,
+    /// The records of all blocks that have had an event since the latest checkpoint.
+    block_record_count: usize,
+    /// That of the latest event's block.
+    event_height: u64,
     /// That of the latest header that [`Self::append_header`] has logged.
     held_height: u64,
     /// Whether a ledger event was applied since the latest [`Self::append_header`].
@@ -83,6 +92,8 @@ impl LogWriter {
             is_entry_reserved: false,
             generation: 0,
             change_count: 0,
+            block_record_count: 0,
+            event_height: 0,
             held_height: 0,
             has_new_events: false,
             checkpoint_bytes: 0,
@@ -110,8 +121,11 @@ impl LogWriter {
         self.is_entry_urgent = true;
     }
 
-    /// Counts a ledger event, which a restart reads again unless a checkpoint follows it.
-    pub fn count_event(&mut self) {
+    /// Counts a ledger event, which a restart reads again unless a checkpoint follows it. Its block has `record_count` records.
+    pub fn count_event(&mut self, height: u64, record_count: u32) {
+        if std::mem::replace(&mut self.event_height, height) != height {
+            self.block_record_count += record_count as usize;
+        }
         self.change_count += CHANGES_PER_EVENT;
         self.has_new_events = true;
     }
@@ -210,15 +224,18 @@ impl LogWriter {
 
     /// A change that the checkpoint includes must not follow it in the log.
     pub fn is_checkpoint_due(&self) -> bool {
+        let max_record_count =
+            MIN_CHECKPOINT_BLOCK_RECORDS.max(self.checkpoint_bytes / CHECKPOINT_BYTES_PER_BLOCK_RECORD);
         matches!(self.stage, CheckpointStage::Idle)
             && self.changes.is_empty()
-            && self.change_count >= compute_checkpoint_changes(self.checkpoint_bytes)
+            && (self.change_count >= compute_checkpoint_changes(self.checkpoint_bytes)
+                || self.block_record_count >= max_record_count)
     }
 
     pub fn start_checkpoint(&mut self, checkpoint: Checkpoint, effects: &mut Effects<Completion>) {
         // This empty entry outlasts its generation, and so shows that the log has the whole next one.
         let entry = encode(&(self.create_header(EntryKind::Changes), Vec::<LogRecord>::new()));
-        (self.generation, self.change_count) = (self.generation + 1, 0);
+        (self.generation, self.change_count, self.block_record_count) = (self.generation + 1, 0, 0);
         effects.append_entry(entry, self.generation, None);
         self.stage = CheckpointStage::EncodingFunds(Box::new(checkpoint.state));
         let parts = Box::new(CheckpointParts::new(self.create_header(EntryKind::CheckpointPart)));
@@ -299,6 +316,22 @@ mod tests {
     fn space_checkpoints_by_their_size() {
         let change_counts = [0, 3_000_000, 12_000_000, 40_000_000].map(compute_checkpoint_changes);
         assert_eq!(change_counts, [20_000, 100_000, 120_000, 200_000]);
+    }
+
+    #[test]
+    fn bound_the_blocks_that_a_restart_reads_for_few_events_of_a_busy_ledger() {
+        let count_blocks = |checkpoint_bytes, events_per_block, record_count| {
+            let mut writer = LogWriter::new(NetworkId([1; 32]));
+            writer.resume_log(1, checkpoint_bytes, 0);
+            (1..).find(|&height| {
+                (0..events_per_block).for_each(|_| writer.count_event(height, record_count));
+                writer.is_checkpoint_due()
+            })
+        };
+        assert_eq!(count_blocks(0, 1, 500), Some(140));
+        assert_eq!(count_blocks(0, 10, 500), Some(140));
+        assert_eq!(count_blocks(3_000_000, 1, 500), Some(300));
+        assert_eq!(count_blocks(0, 1, 2), Some(4_000));
     }
 
     #[test]
