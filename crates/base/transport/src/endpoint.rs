@@ -28,7 +28,7 @@ use crate::{
     local::create_loopback,
     peer::{ConnectionId, Direction, Peer, PeerLimits, Registration},
     rate_limit::RateLimiter,
-    socket::{accept_connections, bind_listener},
+    socket::{BoundPort, accept_connections},
     split_addresses,
     tls::TlsIdentity,
 };
@@ -68,6 +68,15 @@ impl Endpoint {
     pub async fn start(
         config: EndpointConfig,
     ) -> Result<(Self, mpsc::Receiver<TransportEvent>), TransportError> {
+        let port = config.listen_address.map(BoundPort::bind).transpose()?;
+        Self::start_on_port(config, port).await
+    }
+
+    /// Like [`Self::start`], but listens on `port` instead of [`EndpointConfig::listen_address`].
+    pub async fn start_on_port(
+        config: EndpointConfig,
+        port: Option<BoundPort>,
+    ) -> Result<(Self, mpsc::Receiver<TransportEvent>), TransportError> {
         let (event_sender, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let shutdown = CancellationToken::new();
         let create_shared =
@@ -77,11 +86,10 @@ impl Endpoint {
             .transpose()?;
         let shared = create_shared(config)?;
         let _shutdown_guard = Arc::new(shared.shutdown.clone().drop_guard());
-        let mut listen_address = None;
-        if let Some(address) = shared.config.listen_address {
-            let create_error = |source| TransportError::Listen { address, source };
-            let listener = bind_listener(address).map_err(create_error)?;
-            listen_address = Some(listener.local_addr().map_err(create_error)?);
+        let listen_address = port.as_ref().map(BoundPort::get_address);
+        if let Some(BoundPort { address, listener }) = port {
+            let listener = tokio::net::TcpListener::from_std(listener)
+                .map_err(|source| TransportError::Listen { address, source })?;
             shared.spawn_task(accept_connections(shared.clone(), listener));
         }
         shared.spawn_task(create_loopback(shared.clone()));

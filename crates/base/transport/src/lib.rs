@@ -27,5 +27,5 @@ pub use config::{AddressBook, EndpointConfig, PeerQuota, derive_anonymous_key, s
 pub use endpoint::{Endpoint, TransportError, TransportEvent};
 pub use interceptor::{DialInterceptor, DialedSocket, install_dial_interceptor};
 pub use local::LocalPeer;
-pub use socket::{accept_socket, bind_listener, bind_shared_listener};
+pub use socket::{BoundPort, accept_socket, bind_listener, bind_shared_listener};
 pub use tls::TlsIdentity;

@@ -7,23 +7,23 @@ use nix::{
     sys::socket::{setsockopt, sockopt::AttachReusePortCbpf},
 };
 use rustix::process::{Resource, getrlimit};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     task::JoinHandle,
     time::{sleep, timeout},
 };
 
 use crate::{
     connection::serve_connection,
-    endpoint::Shared,
+    endpoint::{Shared, TransportError},
     handshake::accept_link,
     interceptor::{DialedSocket, intercept_socket},
     peer::Direction,
     rate_limit::RateLimiter,
 };
 
-const LISTEN_BACKLOG: u32 = 1024;
+const LISTEN_BACKLOG: i32 = 1024;
 /// An inbound handshake is aborted once this many later ones have started, so stalled ones block nobody.
 const MAX_PENDING_HANDSHAKES: usize = 1024;
 const MAX_HANDSHAKES_PER_SECOND: u64 = 1000;
@@ -38,15 +38,36 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(120);
 /// Keeps the backlog for a slow peer in the outbound queue, where it expires, and out of the kernel.
 const MAX_UNSENT_KERNEL_BYTES: u32 = 256 << 10;
 
+/// A port that is bound before its endpoint starts, outside any runtime.
+///
+/// The kernel queues the peers' connections, so each handshake starts with the endpoint instead of after a dial's backoff.
+pub struct BoundPort {
+    pub(crate) address: SocketAddr,
+    pub(crate) listener: std::net::TcpListener,
+}
+
+impl BoundPort {
+    pub fn bind(address: SocketAddr) -> Result<Self, TransportError> {
+        let create_error = |source| TransportError::Listen { address, source };
+        let listener = start_listening(address, false).map_err(create_error)?;
+        Ok(Self { address: listener.local_addr().map_err(create_error)?, listener })
+    }
+
+    /// Returns the actual port if the requested one was 0.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    start_listening(address, false)
+    TcpListener::from_std(start_listening(address, false)?)
 }
 
 /// Listens on a port that one other process of the same user may still hold, and takes all new connections from it.
 ///
 /// A gateway's replicas on one machine share a port in this way, since a paused one cannot close its listener.
 pub fn bind_shared_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let listener = start_listening(address, true)?;
+    let listener = TcpListener::from_std(start_listening(address, true)?)?;
     // The filter returns an index into the port's listeners, oldest first. The kernel ignores it while there is one.
     let mut filter = libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 1 };
     let program = libc::sock_fprog { len: 1, filter: &raw mut filter };
@@ -56,12 +77,13 @@ pub fn bind_shared_listener(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-fn start_listening(address: SocketAddr, is_shared: bool) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.set_reuseport(is_shared)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+fn start_listening(address: SocketAddr, is_shared: bool) -> io::Result<std::net::TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_reuse_port(is_shared)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
 }
 
 /// Accepts a connection, but closes it and fails if it has one of the last eighth of the allowed file descriptors.

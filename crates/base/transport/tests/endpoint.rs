@@ -11,7 +11,7 @@ use tokio::{
 };
 use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::wire::{Channel, Envelope, Message};
-use vireo_transport::{Endpoint, EndpointConfig, PeerQuota, TlsIdentity, TransportEvent};
+use vireo_transport::{BoundPort, Endpoint, EndpointConfig, PeerQuota, TlsIdentity, TransportEvent};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -481,4 +481,20 @@ async fn skip_and_count_a_frame_of_an_unknown_channel() {
     let mut report = vireo_metrics::Report::default();
     server.endpoint.report_metrics(&mut report);
     assert!(report.encode_text().contains("\nvireo_transport_undecodable_messages_total 2.0\n"));
+}
+
+#[tokio::test]
+async fn complete_the_first_dial_of_a_port_whose_endpoint_starts_later() {
+    let port = BoundPort::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    let config = create_client_config(2, get_key(1), port.get_address());
+    let mut client = Node::start(EndpointConfig { handshake_timeout: TEST_TIMEOUT, ..config }).await;
+    client.send(get_key(1), 7, 0);
+    sleep(Duration::from_millis(100)).await;
+
+    let address = port.get_address();
+    let (endpoint, events) = Endpoint::start_on_port(create_config(1), Some(port)).await.unwrap();
+
+    let mut server = Node { key: get_key(1), address, endpoint, events };
+    assert_eq!(server.receive_number().await, (client.key, 7));
+    assert!(matches!(client.receive_event().await, TransportEvent::Connected(_)));
 }

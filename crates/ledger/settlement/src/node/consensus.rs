@@ -175,13 +175,18 @@ pub(super) struct ConsensusNetwork {
 }
 
 impl ConsensusNetwork {
-    pub fn start(
+    pub async fn start(
         context: ConsensusContext,
         committee: &Committee,
         listen_address: SocketAddr,
         addresses: &AddressBook,
         configuration: &Configuration,
     ) -> anyhow::Result<Self> {
+        context.bind_listener(listen_address).await.with_context(|| {
+            format!(
+                "cannot listen on consensus_listen_address {listen_address}, which must be free and local"
+            )
+        })?;
         let handshake = Sake {
             signer: committee.private_key.clone(),
             // Any timestamp is accepted, so that links depend on no clock. Both sides sign fresh ephemeral keys, so a
@@ -418,7 +423,7 @@ mod tests {
                 &configuration,
             );
             let (events, _event_receiver) = tokio::sync::mpsc::unbounded_channel();
-            let engine = network.unwrap().run_engine(
+            let engine = network.await.unwrap().run_engine(
                 context,
                 &committee,
                 registry.clone(),

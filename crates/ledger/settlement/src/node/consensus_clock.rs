@@ -91,12 +91,22 @@ pub(super) struct ConsensusContext {
     clock: Arc<ConsensusClock>,
     journal: JournalStorage,
     is_voter: bool,
+    /// From [`Self::bind_listener`] until the network takes it.
+    listener: Arc<Mutex<Option<<Context as Network>::Listener>>>,
 }
 
 impl ConsensusContext {
     /// The context's clock records no view, so it never slows.
     pub fn new(inner: Context, journal: JournalStorage) -> Self {
-        Self { inner, clock: Arc::new(ConsensusClock::start(Arc::default())), journal, is_voter: false }
+        let clock = Arc::new(ConsensusClock::start(Arc::default()));
+        Self { inner, clock, journal, is_voter: false, listener: Arc::default() }
+    }
+
+    /// Binds the listener that the next [`Network::bind`] returns. The network panics if its own call fails.
+    pub async fn bind_listener(&self, address: SocketAddr) -> Result<(), Error> {
+        let listener = self.inner.bind(address).await?;
+        *self.listener.lock() = Some(listener);
+        Ok(())
     }
 
     pub fn with_clock(self, clock: Arc<ConsensusClock>) -> Self {
@@ -151,6 +161,7 @@ impl Supervisor for ConsensusContext {
             clock: self.clock.clone(),
             journal: self.journal.clone(),
             is_voter: label == VOTER_LABEL,
+            listener: self.listener.clone(),
         }
     }
 
@@ -174,8 +185,8 @@ impl Spawner for ConsensusContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, clock, journal, is_voter } = self;
-        inner.spawn(move |inner| run(Self { inner, clock, journal, is_voter }))
+        let Self { inner, clock, journal, is_voter, listener } = self;
+        inner.spawn(move |inner| run(Self { inner, clock, journal, is_voter, listener }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -230,8 +241,8 @@ impl Storage for ConsensusContext {
 impl Network for ConsensusContext {
     type Listener = <Context as Network>::Listener;
 
-    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(address).await
+    async fn bind(&self, _: SocketAddr) -> Result<Self::Listener, Error> {
+        self.listener.lock().take().ok_or(Error::BindFailed)
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {

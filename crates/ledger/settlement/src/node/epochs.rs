@@ -19,6 +19,7 @@ use vireo_protocol::{
 };
 use vireo_runtime::{Monitor, NodeConfig, WallClock, wait_for_termination};
 use vireo_store::Store;
+use vireo_transport::BoundPort;
 
 use super::{
     Node,
@@ -167,6 +168,7 @@ impl<'a> Process<'a> {
         let epoch = configuration.get_current_epoch();
         tracing::info!(epoch = epoch.number, base_height = epoch.get_base_height(), "starting an epoch");
         let has_all_votes = self.vote_proof.verify(epoch.number)?;
+        let port = BoundPort::bind(self.config.listen_address)?;
         let journal_directory = self.vote_proof.get_journal_directory(epoch.number);
         let runner = Runner::new(consensus::create_runtime_config(&journal_directory));
         let journal =
@@ -186,6 +188,7 @@ impl<'a> Process<'a> {
             configuration,
             self.signing_key.clone(),
             self.store.insert(store),
+            port,
             self.clock_steps.clone(),
         )?;
         let (stop, monitor) = (&mut self.stop, &self.monitor);

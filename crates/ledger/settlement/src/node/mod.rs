@@ -49,7 +49,7 @@ use vireo_crypto::{PublicKey, Secret, SigningKey};
 use vireo_protocol::Configuration;
 use vireo_runtime::{Abstention, Addresses, DiskHealth, Monitor, NodeConfig, WallClock};
 use vireo_store::StoreReader;
-use vireo_transport::{Endpoint, EndpointConfig};
+use vireo_transport::{BoundPort, Endpoint, EndpointConfig};
 
 pub use self::abstention::Marker;
 pub use self::epochs::{run_settlement_node, run_settlement_node_until};
@@ -132,7 +132,7 @@ impl Shared {
     }
 }
 
-/// A node that has recovered its disk and has not opened a socket yet.
+/// A node that has recovered its disk and has not accepted a connection yet.
 struct Node<'a> {
     configuration: Arc<Configuration>,
     signing_key: SigningKey,
@@ -145,7 +145,7 @@ struct Node<'a> {
     lease_file: PathBuf,
     vote_proof: VoteProof,
     abstention: Option<Abstention>,
-    listen_address: SocketAddr,
+    port: BoundPort,
     consensus_listen_address: SocketAddr,
     worker_thread_count: usize,
     replica: Replica,
@@ -163,6 +163,7 @@ impl<'a> Node<'a> {
         configuration: Arc<Configuration>,
         signing_key: SigningKey,
         store: &'a mut OpenStore,
+        port: BoundPort,
         clock_steps: Arc<ClockStepFilter>,
     ) -> anyhow::Result<Self> {
         let own_key = signing_key.get_public_key();
@@ -208,7 +209,7 @@ impl<'a> Node<'a> {
             register_directory: directory.join("registers"),
             lease_file: directory.join("lease-holders"),
             vote_proof: VoteProof::new(config, own_key),
-            listen_address: config.listen_address,
+            port,
             consensus_listen_address: (config.consensus_listen_address)
                 .context("role settlement requires consensus_listen_address")?,
             worker_thread_count: config.worker_thread_count,
@@ -240,18 +241,18 @@ impl<'a> Node<'a> {
             self.consensus_listen_address,
             &self.addresses.consensus,
             &self.configuration,
-        )?;
+        )
+        .await?;
         let mut known_keys = list_known_keys(&self.configuration, &self.addresses);
         known_keys.extend(&self.auditor_keys);
         let registers = vireo_runtime::RegisterStore::open(self.register_directory, known_keys.clone())?;
-        let (endpoint, transport_events) = replica_runtime
-            .spawn(Endpoint::start(EndpointConfig {
-                listen_address: Some(self.listen_address),
-                addresses: self.addresses.rpc,
-                trusted_peers: known_keys.clone(),
-                ..EndpointConfig::new(self.signing_key.clone())
-            }))
-            .await??;
+        let endpoint_config = EndpointConfig {
+            addresses: self.addresses.rpc,
+            trusted_peers: known_keys.clone(),
+            ..EndpointConfig::new(self.signing_key.clone())
+        };
+        let (endpoint, transport_events) =
+            replica_runtime.spawn(Endpoint::start_on_port(endpoint_config, Some(self.port))).await??;
         endpoint.add_changed_peers(&self.configuration);
         let history_context = HistoryContext::new(
             self.configuration.clone(),

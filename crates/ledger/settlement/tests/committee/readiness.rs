@@ -1,6 +1,13 @@
 //! A node is ready only once removing another loses no proof.
 
-use crate::network::{ALL_NODES, Network};
+use std::net::TcpListener;
+
+use vireo_runtime::lock_directory;
+
+use crate::{
+    fixtures::create_genesis,
+    network::{ALL_NODES, Network},
+};
 
 const HEIGHTS_PER_PACK: u64 = 16;
 
@@ -78,4 +85,29 @@ fn apply_every_block_if_the_snapshot_start_is_disabled() {
     network.wait_until_ready(14..15);
     assert!(!network.has_file(14, "ledger/backfill"));
     network.check_convergence();
+}
+
+#[test]
+fn name_the_consensus_address_that_another_listener_holds() {
+    let mut network = Network::create(create_genesis());
+    network.disable_snapshot_start(0);
+    let address = network.get_config(0).consensus_listen_address.unwrap();
+    let _listener = TcpListener::bind(address).unwrap();
+
+    let error = network.start_failing_node(0);
+
+    assert!(error.contains(&format!("cannot listen on consensus_listen_address {address}")), "{error}");
+}
+
+#[test]
+fn bind_the_port_before_opening_the_ledger() {
+    let mut network = Network::create(create_genesis());
+    network.disable_snapshot_start(0);
+    let (address, ledger_directory) =
+        (network.get_config(0).listen_address, network.get_config(0).data_directory.join("ledger"));
+    let _held_resources = (TcpListener::bind(address).unwrap(), lock_directory(&ledger_directory).unwrap());
+
+    let error = network.start_failing_node(0);
+
+    assert!(error.contains(&format!("cannot listen on {address}")), "{error}");
 }
