@@ -61,9 +61,20 @@ Each cell is three alternating runs of development builds at 900 orders a second
 Only the overlapping dial shortens the start in the first rows. The run with 1,523 also had late orders before the cut, so the first changes show no gain in that count. The poll, the windows and the backlog
 have only their deterministic tests: this load repeats far fewer events, and needs smaller windows. In the last six runs, at least 98.7% of the orders that were due from 1.5 s after the cut on were on time, as before it.
 
+One run on four sites had all these changes, at 5,000 orders a second with a development build. **Its host stole 3.6%, against 10% in the first run, and it had other speed work too,** so the gain is not theirs alone.
+
+| | Before | After |
+| --- | --- | --- |
+| Successors are active, s after the cut | 1.4 to 2.8 | 1.3 to 1.8 |
+| The busiest dealer's session to active, s | 1.6 | 0.9 |
+| Late orders of 5,000, in the second of the cut and the next four | 3,348, 4,195, 3,897, 3,531, 1,286 | 1,449, 3,895, 2,732, 33, at most 3 |
+| Refused orders | 0 | 0 |
+
+Orders were on time again after 2.3 s, apart from those 33. The goal of 1 s was missed, and no run went on for minutes after the cut.
+
 ## What stands in the way
 
 - **The election and the start are about 1 s of round trips and timeouts,** even for an idle gateway: 0.65 s, and 0.35 s for ten round trips. So orders that are due within about 0.7 s of the cut are late.
-- **The busiest dealer's successor repeats its state's history.** On four sites, 1.4 of its 1.6 s were decoding and applying. A standby that keeps a running core would remove that, at the cost of applying every change three times.
+- **The busiest dealer's successor repeats its state's history.** On four sites, decoding and applying took 1.4 of its 1.6 s before these changes. A standby that keeps a running core would remove that, at the cost of applying every change three times.
 - **The backlog drains at only 1.6 times the load** of 5,000 orders a second.
 - **Claims that end during a takeover are late,** since their gateway reports them.
