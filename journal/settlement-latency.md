@@ -9,7 +9,7 @@ The limit is near 95: five hops of 15 ms (announcement, proposal, two votes, sig
 
 A development build logged every input and command of each replica. Stages end at the eleventh node, or at the sixth for the certificate. Each figure is a mean over the last 7 s of a run of 14 s, with a window of 3 s.
 All processes shared 8 or 16 virtual CPUs of an AMD EPYC with IFMA, beside compilers that kept the host's load average over 100, so **none is a timing result.** Relays delayed the links.
-With sites, the settlement nodes' pressure was forced to 0, as on machines of their own. Switches in that build turned each change off. No change was measured by itself on separate machines, or on `sellout`.
+With sites, the settlement nodes' pressure was forced to 0, as on machines of their own. Switches in that build turned each change off. No change was measured by itself on separate machines, and only early execution on `sellout`.
 
 | `4x4x2` at 2,000/s, four sites, two alternating runs, ms | before | frequent rounds | and early execution |
 | --- | --- | --- | --- |
@@ -37,7 +37,9 @@ The orders' own medians did not fall in these runs: 509 and 535 ms before, 538 a
 The first version applied up to 25%, which the last row refuted. So distant nodes with a pressure over 10% still lose up to 40 ms: the pressure does not say whether a machine is shared.
 
 **A node executes a block when it votes for it.** The ledger keeps the result apart until the block is final, and only then changes its sets, writes the log and signs. The store does this only while it is idle, so a backlog wastes nothing.
-The stage from finality to the signature fell from 5.9 to 4.0 ms with 80 trades a block, and on one site from 4.4 to 2.5. The gain should grow with the block, which was not measured. On shared CPUs the votes get slower by about as much: 3.3 to 3.9 ms on one site.
+The stage from finality to the signature fell from 5.9 to 4.0 ms with 80 trades a block, and on one site from 4.4 to 2.5. The gain should grow with the block, which was not measured. On shared CPUs the votes get slower: the notarization took 3.9 ms instead of 3.3.
+On `sellout` at 1,500/s and a pressure over 70%, two alternating pairs had 96.3 and 99.1% on time without it, and 99.3 and 99.9% with it. That stage took 29 and 26 ms against 14 and 13, for no more CPU time.
+Verification was faster in the same runs, so the host's load explains a part.
 
 **The poll moves to a near node.** With `2x4x4` at 600/s, six of eight gateways polled another site for the whole run, and their next poll arrived 44 ms after a response. A poll now moves to a node that answers an audit 10 ms sooner than its own ever has.
 In two later runs 11 and 14% of the polls crossed sites, most of them probably before the move. The time from the served certificate to the client's receipt fell from about 26 to 10 ms.
