@@ -42,7 +42,7 @@ The first curve was linear, from 30 to 75% utilization. It had two faults.
 - **It started too early.** At 100/s beside 6 cores of other work the machine was half idle, yet the pressure was 25 to 47% and the p50 205 ms, against about 100 alone.
   The curve now starts at 35%. That lessens this case, but does not remove it: utilization cannot tell the network's load from a neighbour's.
 
-Latency alone would be least at a lower pressure than the curve gives between 35 and 70% utilization. That part spends latency to save CPU time.
+Latency alone would be least at a lower pressure than the curve gives between 35 and 70% utilization. That part spends latency to save CPU time, and [now starts at 50%](trade-path.md).
 
 ## The sleep between bursts
 

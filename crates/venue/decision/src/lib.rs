@@ -24,6 +24,7 @@ mod coordinator;
 mod delivery;
 mod disputes;
 pub mod drop_copy;
+mod early_requests;
 mod encoded_trades;
 mod endorser;
 mod heartbeats;

@@ -5,6 +5,7 @@ mod awards;
 mod certification;
 mod defence;
 mod delivery;
+mod early_requests;
 mod faults;
 mod fixture;
 mod leaders;
