@@ -55,7 +55,9 @@ One run each of a sellout at 400/s on `2x4x2` and 8 CPUs had a proven p50 of 617
 
 ### Early requests
 
-A client's gateway now sends the dealers' part of a first attempt as soon as it is signed, and the order after its commit. The commit then overlaps the way to the dealers and their think time, which removes two hops.
+**This design is not used.** Commit `1c5f4207` has it. It saves about 30 ms, but dealers can see a request for an order that was never acknowledged, a modified client gains an option, and the simulator's oracle had to allow more.
+
+In it, a client's gateway sends the dealers' part of a first attempt as soon as it is signed, and the order after its commit. The commit then overlaps the way to the dealers and their think time, which removes two hops.
 It does so only while its commits take over 10 ms longer than its signatures.
 
 | Concern | Argument |
@@ -92,7 +94,7 @@ These were reasoned through, not built.
 
 ## What stands in the way
 
-- **20 hops remain,** of which the dealer's two commits are four. They are also the tail: on the real sites, 89% of the slowest 1% had the busiest dealer as their last quoter, while its machine lost 30 to 60% to steal.
+- **22 hops remain,** of which the dealer's two commits are four. They are also the tail: on the real sites, 89% of the slowest 1% had the busiest dealer as their last quoter, while its machine lost 30 to 60% to steal.
 - **One prover still sends all 16 copies, and clients are spread without regard to their rates.** With 15,000/s offered, the venue of the busiest client had 20% of the orders where the mean is 8%, and the busiest venue machines sent
   860 to 1,020 Mbit/s, the limit of their tunnels. At 10,000/s that was 560 Mbit/s. Moving the other clients away from such a venue would leave it 12%. It was not built, since a return shows a venue the trades in between, and without one
   three lying coordinators could idle a quarter of the venues.

@@ -58,18 +58,6 @@ pub enum ToVenue {
     Certificate(DecisionCertificate),
     /// For the node to relay to the gateway of the message's recipient.
     Price(Signed<PriceMessage>),
-    /// To the gateway's leader, which asks the dealers at once. The orders follow when the gateway has committed them.
-    EarlyRequests(Vec<EarlyRequest>),
-}
-
-/// The part of an attempt that its dealers see. It lacks the notes, the tag and the openings of the limits and the funding,
-/// so nobody can derive a trade from it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EarlyRequest {
-    /// As in [`ToMember::Requests`].
-    pub request: Arc<Request>,
-    /// See [`crate::AuctionTerms::dealers`].
-    pub dealers: Vec<PublicKey>,
 }
 
 /// From a gateway that hosts a dealer, to every decision node. No queue of requests delays it, so it tells a gateway

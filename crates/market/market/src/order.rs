@@ -138,13 +138,6 @@ impl Order {
     pub fn get_authorization(&self) -> &OrderAuthorization {
         &self.request.authorization.body
     }
-
-    /// Returns the copy of the request that dealers get, in which a salted order's inputs and tag are withheld.
-    pub fn create_dealer_request(&self) -> Request {
-        let mut request = self.request.clone();
-        request.authorization.body.withhold_inputs();
-        request
-    }
 }
 
 impl_redacted_debug!(RequestLine);

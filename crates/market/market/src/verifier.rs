@@ -1,9 +1,7 @@
 //! Checks requests, orders and responses, deferring their hashes and curve arithmetic to one batch.
 
 use rand::CryptoRng;
-use vireo_crypto::{
-    Digest, EncodedPoints, HintTable, InvalidItem, Opening, OpeningBatch, PublicKey, SignatureBatch,
-};
+use vireo_crypto::{Digest, EncodedPoints, HintTable, InvalidItem, Opening, OpeningBatch, SignatureBatch};
 use vireo_protocol::{
     Configuration, InputNote, Party, ShapeError, Signed, VenueId, check_count, compute_quote_digests,
     limits::MAX_QUOTES_PER_ORDER, list_input_assets,
@@ -152,20 +150,15 @@ pub fn check_order(market: &Market, order: &Order, venue: VenueId) -> Result<(),
     check_request_digests([&order.request].into_iter())
 }
 
-/// Checks the value of [`AuctionTerms::dealers`].
-pub fn check_dealers(market: &Market, dealers: &[PublicKey]) -> Result<(), VerificationError> {
-    check_count("dealers", dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
+fn check_order_fields(market: &Market, order: &Order, venue: VenueId) -> Result<(), VerificationError> {
+    let (authorization, terms) = (order.get_authorization(), &order.terms);
+    check_count("dealers", terms.dealers.len(), 1, MAX_QUOTES_PER_ORDER)?;
+    check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
     let is_dealer = |account| {
         market.get_member_by_account(account).is_some_and(|member| member.role == MemberRole::Dealer)
     };
-    let is_ascending = dealers.is_sorted_by(|left, right| left < right);
-    ensure(is_ascending && dealers.iter().all(is_dealer), VerificationError::InvalidDealers)
-}
-
-fn check_order_fields(market: &Market, order: &Order, venue: VenueId) -> Result<(), VerificationError> {
-    let (authorization, terms) = (order.get_authorization(), &order.terms);
-    check_dealers(market, &terms.dealers)?;
-    check_count("limits", terms.limits.len(), authorization.lines.len(), authorization.lines.len())?;
+    let is_ascending = terms.dealers.is_sorted_by(|left, right| left < right);
+    ensure(is_ascending && terms.dealers.iter().all(is_dealer), VerificationError::InvalidDealers)?;
     check_request_fields(market, &order.request, venue)?;
     authorization.check_shape(venue)?;
     let lines = &order.request.terms.lines;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use vireo_crypto::{Digest, PublicKey};
 use vireo_market::{
-    Order, Waiver, check_dealers, check_order, check_request,
-    messages::{EarlyRequest, MAX_CREDIT, OrderRefusal, ToMember},
+    Order, Waiver, check_order,
+    messages::{MAX_CREDIT, OrderRefusal, ToMember},
 };
 
 use crate::{
@@ -60,28 +60,6 @@ impl Intake<'_> {
         for (order, waiver) in orders {
             if self.context.committee.find_client_gateway(&order) == Some(self.gateway) {
                 self.handle_order(Arc::unwrap_or_clone(order), waiver, assignment);
-            }
-        }
-    }
-
-    /// Ignores a request whose order would probably be refused, or is not the gateway's.
-    pub fn handle_early_requests(self, requests: Vec<EarlyRequest>) {
-        let committee = &*self.context.committee;
-        if self.backlog_ms >= MAX_BACKLOG_MS
-            || !committee.configuration.is_venue_active(committee.venue)
-            || !self.auctioneer.get_book().get_shares().can_add_order(&self.gateway)
-        {
-            return;
-        }
-        for early in requests {
-            let order = &early.request.authorization.body;
-            if committee.find_gateway(&order.client) == Some(self.gateway)
-                && order.inputs.is_empty()
-                && (!order.is_claim_allowed || self.context.disputes.get_defender().can_admit_claims())
-                && check_dealers(&committee.market, &early.dealers).is_ok()
-                && check_request(&committee.market, &early.request, committee.venue).is_ok()
-            {
-                self.auctioneer.handle_early_request(self.context, self.gateway, early);
             }
         }
     }

@@ -24,7 +24,6 @@ mod coordinator;
 mod delivery;
 mod disputes;
 pub mod drop_copy;
-mod early_requests;
 mod encoded_trades;
 mod endorser;
 mod heartbeats;

@@ -174,14 +174,9 @@ impl DecisionCore {
     }
 
     fn handle_gateway_message(&mut self, sender: PublicKey, message: ToVenue) {
-        let Self { context, auctioneer, endorser, .. } = self;
+        let takes_orders = self.is_serving() && self.context.committee.is_gateway(&sender);
+        let Self { context, auctioneer, coordinator, endorser, notifier, .. } = self;
         let (round, orders, assignment) = match message {
-            ToVenue::EarlyRequests(requests) => {
-                if let Some(intake) = self.create_intake(sender) {
-                    intake.handle_early_requests(requests);
-                }
-                return;
-            }
             ToVenue::Orders { round, orders } => {
                 (round, orders.into_iter().map(|order| (order, None)).collect(), Assignment::Leader)
             }
@@ -202,26 +197,12 @@ impl DecisionCore {
             }
         };
         // Without an acknowledgement, the gateway turns to another member.
-        if let Some(intake) = self.create_intake(sender) {
-            intake.handle_round(round, orders, assignment);
+        if takes_orders {
+            let backlog_ms = coordinator.get_backlog_ms(context.now_ms);
+            let load_meter = &mut coordinator.load_meter;
+            Intake { context, auctioneer, notifier, endorser, gateway: sender, backlog_ms, load_meter }
+                .handle_round(round, orders, assignment);
         }
-    }
-
-    /// Returns `None` unless this member takes orders from `gateway`.
-    fn create_intake(&mut self, gateway: PublicKey) -> Option<Intake<'_>> {
-        let takes_orders = self.is_serving() && self.context.committee.is_gateway(&gateway);
-        let Self { context, auctioneer, coordinator, endorser, notifier, .. } = self;
-        let backlog_ms = coordinator.get_backlog_ms(context.now_ms);
-        let load_meter = &mut coordinator.load_meter;
-        takes_orders.then_some(Intake {
-            context,
-            auctioneer,
-            notifier,
-            endorser,
-            gateway,
-            backlog_ms,
-            load_meter,
-        })
     }
 
     fn serve_decisions(&mut self, gateway: PublicKey, claims: Vec<(Nullifier, Digest)>) {

@@ -91,8 +91,6 @@ pub(crate) fn estimate_gateway_cost(message: &ToVenue) -> Option<usize> {
             .then(|| orders.iter().map(|order| estimate_order_cost(order)).sum()),
         ToVenue::Poll { overdue_orders: orders, .. } => (orders.len() <= MAX_OVERDUE_ORDERS)
             .then(|| POLL_COST + orders.iter().map(|(order, _)| estimate_order_cost(order)).sum::<usize>()),
-        ToVenue::EarlyRequests(requests) => estimate_items_cost(requests.len())
-            .map(|cost| cost + requests.iter().map(|early| early.dealers.len()).sum::<usize>()),
         ToVenue::Waivers(waivers) => estimate_items_cost(waivers.len()),
         ToVenue::Responses(responses) => estimate_items_cost(responses.len()),
         ToVenue::Fundings(fundings) => estimate_items_cost(fundings.len()),

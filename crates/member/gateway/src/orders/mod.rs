@@ -13,7 +13,6 @@ mod credit;
 mod dealer_health;
 mod dealer_queues;
 mod dealer_windows;
-mod early_requests;
 mod ending;
 mod funding;
 mod history;
@@ -154,7 +153,6 @@ pub(crate) struct Orders {
     admission: Admission,
     dealer_health: DealerHealth,
     block_rate: BlockRate,
-    commit_wait: early_requests::CommitWait,
     /// The Unix time at which this process last applied a correction of each bond's coupon rate or maturity date.
     correction_times_ms: BTreeMap<InstrumentId, u64>,
 }

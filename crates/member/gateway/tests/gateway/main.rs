@@ -12,7 +12,6 @@ mod dealer_funding;
 mod delay_bounds;
 mod dishonest_members;
 mod distributions;
-mod early_requests;
 mod failed_matches;
 mod faults;
 mod fixture;

@@ -112,8 +112,7 @@ impl Oracle {
         order_digest: &Digest,
         funded: &FundedQuote,
     ) -> CheckResult {
-        let (order_id, body) =
-            (self.notes.get_request(order_digest).terms.reference.as_str(), &funded.authorization.body);
+        let (order_id, body) = (self.notes.get_attempt_order_id(order_digest), &funded.authorization.body);
         let (dealer, ledger_time_ms) = (get_name(&body.dealer), self.get_header().ledger_time_ms);
         // The gateway may have yet to read that another dealer has booked the order, or that the funding has expired.
         if body.expiry_ms <= ledger_time_ms || self.credit.bookings.contains_key(order_id) {

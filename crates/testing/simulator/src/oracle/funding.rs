@@ -53,12 +53,12 @@ impl Oracle {
     /// Checks a funding that a gateway sends for the first time. Its notes must not be those of another order's
     /// recent funding, which the ledger may still honour. The sync of a funding shortens the observed hold.
     pub(super) fn check_new_funding(&mut self, order_digest: &Digest, funded: &FundedQuote) -> CheckResult {
-        let request = self.notes.get_request(order_digest);
-        if request.authorization.body.is_netted {
+        if self.notes.get_attempt(order_digest).get_authorization().is_netted {
             return self.check_netted_funding(order_digest, funded);
         }
         let (body, now_ms) = (&funded.authorization.body, self.recorder.get_time_ms());
-        let (dealer, order_id) = (get_name(&body.dealer), request.terms.reference.clone());
+        let (dealer, order_id) =
+            (get_name(&body.dealer), self.notes.get_attempt_order_id(order_digest).to_owned());
         if dealer == LYING_DEALER || self.has_lost_disk(dealer) {
             return Ok(());
         }

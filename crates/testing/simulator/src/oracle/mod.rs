@@ -156,13 +156,6 @@ impl Oracle {
                 Ok(ToVenue::Orders { orders, .. }) => {
                     orders.into_iter().try_for_each(|order| self.record_order(order))?
                 }
-                Ok(ToVenue::EarlyRequests(requests)) => {
-                    for early in requests {
-                        if self.notes.record_early_request(&early.request) {
-                            self.check_new_attempt(&early.request.terms.reference)?;
-                        }
-                    }
-                }
                 Ok(ToVenue::Poll { overdue_orders, .. }) => {
                     for (order, waiver) in overdue_orders {
                         self.record_order(order)?;

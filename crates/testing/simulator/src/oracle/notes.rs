@@ -5,7 +5,7 @@ mod obligations;
 use std::collections::{BTreeMap, BTreeSet};
 
 use vireo_crypto::{Digest, Opening, PublicKey, Signature};
-use vireo_market::{Auction, FundedQuote, Order, Quote, QuoteFunding, Request, Response, Waiver};
+use vireo_market::{Auction, FundedQuote, Order, Quote, QuoteFunding, Response, Waiver};
 use vireo_protocol::{
     AssetId, Header, InputNote, LineLegs, Note, Nullifier, Party, PaymentEffects, PaymentKind, Side,
     TradeEffects, TradeReference, list_input_nullifiers, list_leg_notes,
@@ -46,8 +46,6 @@ pub struct AcceptedTrade {
 pub struct Notes {
     /// Every attempt that a client has signed, by nullifier and digest.
     orders: BTreeMap<Nullifier, BTreeMap<Digest, Order>>,
-    /// Every early request, by order digest. Its order may never follow.
-    early_requests: BTreeMap<Digest, Request>,
     /// Every response that a dealer has signed, by order digest.
     responses: BTreeMap<Digest, Vec<Response>>,
     /// Every funding that a dealer has signed, by order digest.
@@ -71,12 +69,6 @@ impl Notes {
         attempts.insert(digest, order).is_none().then_some(digest)
     }
 
-    /// Returns whether the request is new.
-    pub fn record_early_request(&mut self, request: &Request) -> bool {
-        let digest = request.authorization.body.compute_digest(DIRECTORY.configuration.get_network_id());
-        self.early_requests.insert(digest, request.clone()).is_none()
-    }
-
     /// Returns whether the response is new.
     pub fn record_response(&mut self, order_digest: Digest, response: Response) -> bool {
         let responses = self.responses.entry(order_digest).or_default();
@@ -96,11 +88,6 @@ impl Notes {
     /// Returns the attempt `order_digest`, which a client has sent.
     pub fn get_attempt(&self, order_digest: &Digest) -> &Order {
         self.orders.values().find_map(|attempts| attempts.get(order_digest)).expect("the attempt was sent")
-    }
-
-    /// Returns the request of the attempt `order_digest`. A lying coordinator can award its quotes without the order.
-    pub fn get_request(&self, order_digest: &Digest) -> &Request {
-        self.early_requests.get(order_digest).unwrap_or_else(|| &self.get_attempt(order_digest).request)
     }
 
     pub fn get_attempt_order_id(&self, order_digest: &Digest) -> &str {

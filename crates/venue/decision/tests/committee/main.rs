@@ -5,7 +5,6 @@ mod awards;
 mod certification;
 mod defence;
 mod delivery;
-mod early_requests;
 mod faults;
 mod fixture;
 mod leaders;
