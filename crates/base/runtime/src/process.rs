@@ -1,11 +1,8 @@
 //! Process-wide settings of a node.
 
-use std::{io, thread};
+use std::io;
 
-use procfs::process::Process;
-use rustix::process::{
-    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setpriority_process, setrlimit,
-};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{NodeConfig, close_log, logging::initialize_logging};
@@ -14,8 +11,6 @@ use crate::{NodeConfig, close_log, logging::initialize_logging};
 const DISABLED_PURGE_DELAY: std::ffi::c_long = -1;
 /// Small enough that the allocator serves it from its shared arenas, and not from a mapping of its own.
 const PREFAULT_BLOCK_BYTES: u32 = 4 << 20;
-/// The lowest priority, since the nodes of one machine start together.
-const PREFAULT_NICENESS: i32 = 19;
 
 /// Hides the process's memory from other processes, ignores SIGHUP, starts the diagnostic log of `config`, makes a panic
 /// on any thread end the process, prepares the heap and the pool for parallel iterators, and raises the open-file limit.
@@ -28,9 +23,7 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     ignore_hangup()?;
     initialize_logging(config)?;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, DISABLED_PURGE_DELAY);
-    if let Some(byte_count) = config.prefaulted_heap_bytes {
-        thread::Builder::new().name("prefault".into()).spawn(move || prefault_heap(byte_count))?;
-    }
+    prefault_heap(config.prefaulted_heap_bytes.unwrap_or(0));
     (rayon::ThreadPoolBuilder::new().num_threads(config.worker_thread_count))
         .thread_name(|_| "parallel".into())
         .build_global()?;
@@ -45,20 +38,9 @@ pub fn initialize_node_process(config: &NodeConfig) -> anyhow::Result<()> {
     Ok(raise_open_file_limit()?)
 }
 
-/// Runs beside the node's start, whose own allocations count towards `byte_count`.
 fn prefault_heap(byte_count: u32) {
-    if let Err(error) = setpriority_process(None, PREFAULT_NICENESS) {
-        tracing::warn!(%error, "cannot lower a thread's priority");
-    }
-    let read_anonymous_bytes = || {
-        let statm = Process::myself().and_then(|process| process.statm());
-        statm.map_or(0, |statm| (statm.resident - statm.shared) * procfs::page_size())
-    };
-    let target_bytes = read_anonymous_bytes() + u64::from(byte_count);
-    let blocks = (0..byte_count.div_ceil(PREFAULT_BLOCK_BYTES))
-        .take_while(|_| read_anonymous_bytes() < target_bytes)
-        .map(|_| vec![1u8; PREFAULT_BLOCK_BYTES as usize]);
-    std::hint::black_box(Vec::from_iter(blocks));
+    let create_block = |_| vec![1u8; PREFAULT_BLOCK_BYTES as usize];
+    std::hint::black_box(Vec::from_iter((0..byte_count.div_ceil(PREFAULT_BLOCK_BYTES)).map(create_block)));
 }
 
 /// Tokio never removes a signal's handler, so the default action stays disabled after the stream is dropped.
