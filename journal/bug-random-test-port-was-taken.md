@@ -5,5 +5,3 @@
 **Cause.** The test drew its first port without a seed, and assumed that every port is free on a private loopback address. Another program listened on that port on all addresses.
 
 **Fix.** The test starts at the fixed port of the other tests on such addresses, so its result no longer varies. No other test draws a port without probing it.
-
-**Left.** The node ends with the consensus library's panic, which does not name the address.
