@@ -102,6 +102,52 @@ fn keep_the_best_quote_although_two_members_report_it_overdue() {
 }
 
 #[test]
+fn waive_no_dealer_that_two_members_report_after_its_timely_trade() {
+    assert!(!is_best_dealer_waived(true));
+}
+
+#[test]
+#[should_panic(expected = "the best dealer is waived")]
+fn waive_no_dealer_that_two_members_report_after_its_late_trade() {
+    assert!(!is_best_dealer_waived(false), "the best dealer is waived");
+}
+
+/// All members report the best dealer once. In a later order, the leader and its successor never ask it, while its rival
+/// keeps the auction open. `has_timely_trade` is whether it trades in time in between.
+fn is_best_dealer_waived(has_timely_trade: bool) -> bool {
+    let mut fixture = Fixture::new_funded(2);
+    fixture.deposit_notes(CLIENT, "USD", &[2 * MILLION; 4]);
+    set_venues(&mut fixture, CLIENT, &[0]).unwrap();
+    let messages = hold_venue_messages(&mut fixture, DEALERS[1]);
+    fixture.start_order(&create_long_order("late"));
+    fixture.run_for(3_500);
+    release_messages(&mut fixture, &messages);
+    fixture.wait_for_settlement("late", DEALERS[1]);
+    if has_timely_trade {
+        fixture.start_order(&create_long_order("timely"));
+        fixture.wait_for_settlement("timely", DEALERS[1]);
+    }
+    let (liars, [rival, gateway]) =
+        ([0, 1].map(|index| get_decision_node(0, index)), DEALERS.map(get_gateway));
+    let waived_dealers = Rc::new(Cell::new(0));
+    let mask = waived_dealers.clone();
+    fixture.simulation.set_message_filter(move |sender, envelope| match envelope.decode() {
+        Ok(ToVenue::Waivers(waivers)) => {
+            waivers.iter().for_each(|waiver| mask.update(|dealers| dealers | waiver.dealers));
+            true
+        }
+        Ok(ToVenue::Responses(_)) => *sender != rival,
+        _ => !(liars.contains(sender) && envelope.peer == gateway),
+    });
+
+    fixture.start_order(&create_short_order("a", 7_000));
+    fixture.run_for(5_000);
+
+    assert_ne!(waived_dealers.get(), 0, "the rival is not waived");
+    waived_dealers.get().count_ones() == 2
+}
+
+#[test]
 fn keep_the_best_quote_of_a_program_that_reconnects_two_seconds_after_its_gateways_restart() {
     for lifetime_ms in [7_000, 30_000] {
         let (mut fixture, gateway) = (Fixture::new_funded(3), get_gateway(DEALERS[1]));
