@@ -5,6 +5,9 @@
 **Cause.** In the first attempt, all members reported the best dealer's unfunded award. Such reports count for 30 s, so that the orders to a late dealer need no probe each.
 In the last attempt the dealer quoted in time, and only two lying members reported it. `review_wait` took the old reports as the confirmation, and waived it.
 
-**Open.** No fix has been tried. Counting only the reports that arrive during the attempt would need more probes of a dealer that stays late.
+**Fix.** Only reports that arrive after an attempt has started confirm a wait in it. They may be of any auction, so the one probe a second still serves all orders to a dealer that stays late.
+Older reports still show whether several dealers are late, which only prolongs waits.
 
-**Test.** `waive_no_dealer_that_two_members_report_after_its_late_trade` is expected to fail.
+**Cost.** An order to a dealer that was already late waits for the next probe before it can waive that dealer.
+
+**Test.** `waive_no_dealer_that_two_members_report_after_its_late_trade`

@@ -93,8 +93,11 @@ fn is_outage_long(silence: SilentDealer, quote_timeout_ms: u64) -> bool {
 
 impl DealerRecord {
     fn is_late(&self, now_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> bool {
-        let reports =
-            self.overdue_reports.iter().filter(|(_, time_ms)| now_ms < **time_ms + REPORT_LIFETIME_MS);
+        self.is_reported_since((now_ms + 1).saturating_sub(REPORT_LIFETIME_MS), is_counted)
+    }
+
+    fn is_reported_since(&self, start_ms: u64, is_counted: impl Fn(VenueId) -> bool) -> bool {
+        let reports = self.overdue_reports.iter().filter(|(_, time_ms)| start_ms <= **time_ms);
         find_quorum(reports.map(|(member, _)| (*member, ())), is_counted).is_some()
     }
 
@@ -161,8 +164,10 @@ impl DealerHealth {
         is_any_confirmed
     }
 
-    pub fn is_late(&self, now_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> bool {
-        self.records.get(dealer).is_some_and(|record| record.is_late(now_ms, |venue| venues.contains(&venue)))
+    /// Returns whether one of `venues` has confirmed `dealer` as overdue, in any auction, by reports from `start_ms` on.
+    pub fn is_reported_since(&self, start_ms: u64, dealer: &PublicKey, venues: &[VenueId]) -> bool {
+        (self.records.get(dealer))
+            .is_some_and(|record| record.is_reported_since(start_ms, |venue| venues.contains(&venue)))
     }
 
     /// Returns whether no other dealer is late. An overload delays all dealers, so it does not explain that.
@@ -302,12 +307,13 @@ mod tests {
 
         assert_eq!(confirmations, [false, false, false, false, true, false]);
         assert!(
-            health.is_late(REPORT_LIFETIME_MS - 1, &DEALER, &[0])
-                && !health.is_late(REPORT_LIFETIME_MS, &DEALER, &[0])
+            !health.is_only_late_dealer(REPORT_LIFETIME_MS - 1, &RIVAL)
+                && health.is_only_late_dealer(REPORT_LIFETIME_MS, &RIVAL)
         );
-        assert!(!health.is_late(0, &DEALER, &[1]));
+        assert!(health.is_reported_since(0, &DEALER, &[0]) && !health.is_reported_since(1, &DEALER, &[0]));
+        assert!(!health.is_reported_since(0, &DEALER, &[1]));
         health.withdraw_reports(&DEALER);
-        assert!(!health.is_late(0, &DEALER, &[0]));
+        assert!(!health.is_reported_since(0, &DEALER, &[0]));
     }
 
     #[test]

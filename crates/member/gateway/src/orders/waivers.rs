@@ -75,7 +75,15 @@ impl Progress {
         let (now_ms, venues, early_probe_ms) =
             (conditions.now_ms, attempt.list_open_venues(), attempt.find_early_probe_ms());
         let Attempt {
-            digest, ref order, ref mut reports, plan, timeout_ms, local_expiry_ms, matched, ..
+            digest,
+            ref order,
+            ref mut reports,
+            plan,
+            sent_ms,
+            timeout_ms,
+            local_expiry_ms,
+            matched,
+            ..
         } = *attempt;
         let (awaited_dealers, awarded_dealers) = reports.find_awaited_dealers(now_ms);
         let can_probe = !reports.is_probed && matched.is_none() && !conditions.is_halted;
@@ -95,7 +103,9 @@ impl Progress {
         for dealer in order.terms.list_dealers(!earlier_waiver) {
             let mask = order.terms.get_dealer_mask(dealer);
             let silence = health.find_silence(now_ms, dealer, &venues);
-            let (is_late, is_silent) = (health.is_late(now_ms, dealer, &venues), silence.is_some());
+            // Reports from before the attempt would confirm whatever one lying member says of it.
+            let (is_late, is_silent) =
+                (health.is_reported_since(sent_ms, dealer, &venues), silence.is_some());
             // A slow link can delay the coordinator's own quote timeout until a short attempt has no time left.
             if awaited_dealers & mask == 0 && !(is_silent && plan.is_last && now_ms >= timeout_ms) {
                 is_probed |= is_early_probe_due && !is_silent && health.start_probe(now_ms, *dealer);

@@ -107,7 +107,6 @@ fn waive_no_dealer_that_two_members_report_after_its_timely_trade() {
 }
 
 #[test]
-#[should_panic(expected = "the best dealer is waived")]
 fn waive_no_dealer_that_two_members_report_after_its_late_trade() {
     assert!(!is_best_dealer_waived(false), "the best dealer is waived");
 }
