@@ -42,10 +42,16 @@ Admission also looks up a submission's claims under one lock.
 | and the Merkle paths | 2,264 | 2,697 | 471 | 7.3 |
 | `fc599e95` again, on a busier host | 4,637 | 4,995 | 7,018 | 2.9 |
 | the final pacing on a later commit, just before that run | 2,529 | 3,305 | 2,881 | 8.3 |
+| that build again | 3,988 | 4,307 | 7,067 | 8.4 |
+| `fc599e95`, next | 3,855 | 4,391 | 6,069 | 3.4 |
+| that build a third time | 2,737 | 3,475 | 5,931 | 8.4 |
 | `fc599e95` with AVX2, and 2% of the best quotes late | 7,046 | 7,559 | 12,516 | 4.3 |
 | both changes, the same | 4,659 | 6,203 | 10,544 | 8.8 |
 
 Each row is one run, and none lost collateral. With AVX2 the 16 threads were 88% busy before the burst. In those two runs 2,265 best quotes were given 0.7 to 1.3 s after their timeout, and none won.
+
+**The gain needs idle CPU time, and one pair shows none.** In the final build's second and third runs every role took about 10% more CPU time a trade than in its first, and in the second only 3 cores were idle before the burst.
+Orders were then late for longer: 75 and 70% were on time, against 86% in its first run and 76 to 80% for `fc599e95`. The final build was not run on `full`.
 
 **The first pacing delayed a steady flow.** Its least rate was 1.2 times the mean arrivals, which come in whole batches. With every claim challenged at an age of 19.5 s (700/s on 8 threads), the p99 of an answer rose from 584 to 1,830 ms,
 and the share on time fell from 99.4 to 92.7%. Now only a queue of over four steady jobs is a burst, and the same case gave 583 ms and 99.99%.
