@@ -59,10 +59,15 @@ Each cell lists adjacent runs of `fc599e95` and of this change. The new builds a
 | | The worst second, as a share of that | 13, 42, 15% | 45, 44, 44% |
 | | The longest wait for a first receipt, s | 7.7, 9.3, 10.8 | 5.9, 6.2, 7.6 |
 | Stall | Refused | 881 | 1, 78 |
-| Starvation at 50% | Settled a second; the worst second | 581; 18% | 649; 64%. On a slower host 432; 16% |
+| A site of four is cut off at 720/s | Refused | 52 | 0 |
+| Starvation at 50% | Settled a second | 581, 469 | 649, 458 |
+| | The worst second | 18, 6% | 64, 27%. A third run had 16%. |
+| | The longest wait, s | 5.8, 7.1 | 8.7, 18.1 |
+| `sellout` at 2,800/s | Settled a second; the worst second | 1,653; 39% | 1,919; 64% |
+| | CPU a trade, ms; the longest wait, s | 5.3; 12.5 | 4.4; 6.0 |
 | `sellout` at 1,300/s | On time | 99.99% | 99.98% |
 
-No accepted order of the overload, the stall or the starvation failed or took a worse quote. The stall's 78 refusals came on a slower host, whose backlog outlasted the five periods. The loss of one of four sites at 720/s refused none.
+No accepted order of the overload, the stall or the starvation failed or took a worse quote. The stall's 78 refusals came on a slower host, whose backlog outlasted the five periods.
 
 ## What was tried
 
@@ -85,7 +90,7 @@ No accepted order of the overload, the stall or the starvation failed or took a 
 - **The first 3 s of a step to three times the capacity settle at 15 to 50% of it on one machine.** The orders of the first second all start, and their auctions take the ledger's CPU time. An earlier limit would also
   delay a step to a rate that the machine can hold, which looks the same for that second.
 - **Single seconds still fall to about half of the mean.** Starts are even, but on saturated CPUs the matches wait and then settle in groups of 1,000 to 2,000.
-- **A loss of capacity looks like a stall for five periods,** so the orders of those seconds wait longer than under credits: 9 s against 6 s with 50% taken, and 19 s in a run whose capacity fell to a quarter of the load.
+- **A loss of capacity looks like a stall for five periods,** so the orders of those seconds wait longer than under credits: up to 19 s against 7 s where the capacity fell to under a third of the load. A smaller capacity still could let them expire.
 - **Backups repeat overdue matches at a fixed rate,** four orders for each poll and venue. On four sites at 15,000/s that was 2,000 a second, in small batches. Only a gateway whose own machine is saturated waits longer before a poll.
   Doing so whenever it refuses orders was not built, since one machine cannot show the gain.
 - **The window counts orders, and applies only once a stage is full,** so it does not stop [one member's burst of large packages](bug-burst-of-packages-took-all-credits.md).
