@@ -9,9 +9,14 @@ Of 1,000 new seeds, from 9300000, one fails: 9300941 ends a tradable order as `q
 
 ## Two more seeds
 
-Any change of timing reschedules a seed, so no expected failure names one any more. Both causes are known issues with directed tests.
+Any change of timing reschedules a seed, so both of these causes are known issues with directed tests.
 
 - **9504034** expired a tradable order. A halt used up three attempts, and a late block kept the fourth from waiving a dealer that misfunded each award. The fifth waived it, but only its lying coordinator got the waiver.
   The other members learn of it from a poll 400 ms later, and may award the rival for 500 ms. Ledger time had gained the difference. Sending each waiver to all members would make seven close each such auction under overload, and was not tried.
 - **9403709** gave `quote_timeout` to an order whose only dealer sold out 80 ms after its waiver. The award had waited for notes of a trade that was certified before a halt.
   That trade did not count as spent, and an early shortfall would have been wrong had it failed.
+
+## A seed that still needs a directed test
+
+**9603043** expires a tradable order. The best dealer quotes 1.3 to 3.8 s late and misfunds its award in all six attempts. The fourth waives it only as it ends, and the last two not at all, while some members also report a correct dealer.
+Why they do not was not traced. `fc599e95` has another schedule and passes, so it is not known whether the cause is new.

@@ -211,3 +211,10 @@ fn keep_the_best_dealer_whose_awards_end_at_both_ends_of_a_halt() {
 fn fund_no_two_orders_with_one_note_after_a_crash() {
     check_report(&run_seed(9_505_837));
 }
+
+/// The best dealer quotes late and then misfunds its award in each of six attempts. The last one does not waive it.
+#[test]
+#[should_panic(expected = "order-0-0 failed as Expired, with is_tradable true")]
+fn trade_beside_a_dealer_that_quotes_late_and_misfunds_each_award() {
+    check_report(&run_seed(9_603_043));
+}
