@@ -25,7 +25,6 @@ pub(super) struct IndexKeys {
     due_ms: Option<u64>,
     ledger_due_ms: Option<u64>,
     is_waiting_for_dealer: bool,
-    auction_start_ms: Option<u64>,
     note_request_ms: Option<u64>,
     matched: Option<(u64, VenueId)>,
 }
@@ -37,7 +36,6 @@ impl IndexKeys {
             due_ms: progress.find_due_ms(),
             ledger_due_ms: progress.find_ledger_due_ms(),
             is_waiting_for_dealer: matches!(progress.phase, Phase::Auctioning { review_ms: Some(_), .. }),
-            auction_start_ms: progress.find_auction_start_ms(),
             note_request_ms: match progress.phase {
                 Phase::Reserving { requested_ms } => Some(requested_ms),
                 _ => None,
@@ -136,14 +134,6 @@ impl Orders {
             (true, false) => _ = self.waiting_orders.remove(&nullifier),
             _ => {}
         }
-        if old.auction_start_ms != new.auction_start_ms {
-            if let Some(start_ms) = old.auction_start_ms {
-                self.admission.remove_auction(start_ms);
-            }
-            if let Some(start_ms) = new.auction_start_ms {
-                self.admission.add_auction(start_ms);
-            }
-        }
         if old.note_request_ms != new.note_request_ms {
             if let Some(requested_ms) = old.note_request_ms {
                 self.admission.remove_note_waiter(requested_ms, account, nullifier);
@@ -239,15 +229,7 @@ impl Orders {
             Action::RecordVenueHealth { venue, is_healthy: false } => {
                 context.venues.get_venue_health(venue).record_failure(now_ms)
             }
-            Action::CountOutcome(venue) => self.count_outcome(now_ms, &nullifier, venue),
-        }
-    }
-
-    /// Counts the outcome of the order's latest attempt, if this process has sent one.
-    pub(super) fn count_outcome(&mut self, now_ms: u64, nullifier: &Nullifier, venue: VenueId) {
-        if let Some(attempt) = self.orders.get(nullifier).and_then(|order| order.progress.attempts.last()) {
-            let closed_ms = attempt.matched.map_or(now_ms, |(matched_ms, _)| matched_ms);
-            self.admission.count_outcome(now_ms, venue, attempt.plan.start_ms..closed_ms);
+            Action::CountOutcome(venue) => self.admission.count_outcome(now_ms, venue),
         }
     }
 }

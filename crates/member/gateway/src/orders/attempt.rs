@@ -126,8 +126,6 @@ pub(super) struct AttemptPlan {
     pub is_last: bool,
     /// How long ago an earlier process has signed it. It is 0 for a new attempt.
     pub age_ms: u64,
-    /// When this process started to sign it.
-    pub start_ms: u64,
 }
 
 /// The dealers of an attempt that members have reported, and what the gateway has done about them.

@@ -80,7 +80,6 @@ impl Orders {
         order: NewOrder,
         waited_ms: u64,
     ) -> CallResult {
-        self.admission.count_arrival();
         if let Err(error) = self.check_new_order(context, account, &order) {
             if error.code == ErrorCode::Overloaded && order.received_unix_ms.is_some() {
                 context.accounts[account].held_orders.add_order(order)?;

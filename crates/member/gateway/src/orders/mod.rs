@@ -267,8 +267,6 @@ impl Orders {
         let Some(&header) = context.ledger.get_header().filter(|_| context.complete.is_some()) else {
             return;
         };
-        self.admission.batching_delay_ms =
-            context.cpu_pressure.scale_interval_ms(0, admission::MAX_BATCHING_DELAY_MS);
         self.admission.advance(now_ms, header.height, context.venues.get_round_trip_ms());
         if self.orders.len() == self.failed_orders.len() {
             self.admission.record_idle(now_ms);
@@ -418,9 +416,6 @@ impl Orders {
         self.has_resumed = true;
         let mut nullifiers = self.list_nullifiers(|order| matches!(order.progress.phase, Phase::Restored));
         nullifiers.sort_by_cached_key(|nullifier| self.orders[nullifier].stored.lifetime.wall_deadline_ms);
-        let started_orders =
-            nullifiers.iter().filter(|nullifier| self.orders[nullifier].stored.attempt_count > 0);
-        self.admission.restore_rate(started_orders.count());
         for nullifier in nullifiers {
             let bounds = self.orders[&nullifier].stored.lifetime.resume(context, header);
             if !self.continue_attempt(context, nullifier, bounds) {

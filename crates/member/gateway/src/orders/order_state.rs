@@ -145,7 +145,7 @@ pub(super) enum Action {
         venue: VenueId,
         is_healthy: bool,
     },
-    /// The venue has completed an attempt that will not reach the ledger.
+    /// The venue has completed an attempt that will not reach the ledger, which earns it a credit.
     CountOutcome(VenueId),
 }
 
@@ -194,17 +194,8 @@ impl Progress {
 
     /// Returns whether the current attempt is being signed, or has been sent and has no match.
     pub fn is_auction_open(&self) -> bool {
-        self.find_auction_start_ms().is_some()
-    }
-
-    /// Returns when the signing of the current attempt started, if its auction is open.
-    pub fn find_auction_start_ms(&self) -> Option<u64> {
-        match &self.phase {
-            Phase::Signing(signing) => Some(signing.plan.start_ms),
-            _ => (self.find_current_attempt())
-                .filter(|attempt| attempt.matched.is_none())
-                .map(|attempt| attempt.plan.start_ms),
-        }
+        matches!(self.phase, Phase::Signing(_))
+            || self.find_current_attempt().is_some_and(|attempt| attempt.matched.is_none())
     }
 
     /// Returns whether the current attempt has a match or a no-trade result, for which `dealer` was not waived.

@@ -169,9 +169,9 @@ impl Orders {
             context.metrics.record_trade(attempt.sent_ms, matched_ms.min(context.now_ms), context.now_ms);
             let latency_ms = context.now_ms.saturating_sub(matched_ms);
             context.venues.ledger_latency.add_sample(latency_ms);
-            self.admission.record_ledger_latency(context.now_ms, latency_ms);
+            self.admission.record_ledger_latency(context.now_ms, trade.venue, latency_ms);
         }
-        self.count_outcome(context.now_ms, &trade.nullifier, trade.venue);
+        self.admission.count_outcome(context.now_ms, trade.venue);
         context.venues.get_venue_health(trade.venue).record_success();
         let (account, StoredOrder { order, .. }) = self.remove_order(context, &trade.nullifier)?;
         // Another disk may have traded the id on other terms.

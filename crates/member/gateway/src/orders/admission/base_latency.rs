@@ -1,6 +1,6 @@
-//! Estimates the time from an attempt to its outcome without any queue.
+//! Estimates the time from a match to its receipt without any queue.
 
-/// Single samples are unreliable: dealers differ in their think time.
+/// Single samples are unreliable: a match notice can arrive just before its receipt.
 const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
 /// The estimate rises by this share of the elapsed time, so that it follows a ledger that has become slower.
 const DRIFT_RATIO: f64 = 0.005;

@@ -22,7 +22,6 @@ struct Attempt {
     gateway_index: usize,
     venue: VenueId,
     arrival_ms: u64,
-    sent_ms: u64,
     matched_ms: u64,
 }
 
@@ -84,9 +83,7 @@ impl Model {
     fn complete_attempts(&mut self, totals: &mut Totals) {
         let now_ms = self.now_ms;
         while let Some(attempt) = self.auctions.pop_front_if(|attempt| attempt.matched_ms <= now_ms) {
-            let admission = &mut self.gateways[attempt.gateway_index].admission;
-            admission.remove_auction(attempt.sent_ms);
-            admission.add_match(now_ms, attempt.venue);
+            self.gateways[attempt.gateway_index].admission.add_match(now_ms, attempt.venue);
             self.matches.push_back(attempt);
         }
         if self.trades_per_second == 0 || !now_ms.is_multiple_of(BLOCK_INTERVAL_MS) {
@@ -98,12 +95,12 @@ impl Model {
             let Some(attempt) = self.matches.pop_front_if(is_due) else { break };
             let gateway = &mut self.gateways[attempt.gateway_index];
             gateway.admission.remove_match(attempt.matched_ms, attempt.venue);
-            gateway.admission.count_outcome(now_ms, attempt.venue, attempt.sent_ms..attempt.matched_ms);
-            gateway.admission.record_ledger_latency(now_ms, now_ms - attempt.matched_ms);
+            gateway.admission.count_outcome(now_ms, attempt.venue);
+            gateway.admission.record_ledger_latency(now_ms, attempt.venue, now_ms - attempt.matched_ms);
             totals.trade_count += 1;
             totals.late_count += u64::from(now_ms - attempt.arrival_ms > 2_000);
             totals.max_latency_ms = totals.max_latency_ms.max(now_ms - attempt.arrival_ms);
-            totals.max_attempt_ms = totals.max_attempt_ms.max(now_ms - attempt.sent_ms);
+            totals.max_attempt_ms = totals.max_attempt_ms.max(now_ms + self.auction_ms - attempt.matched_ms);
         }
     }
 
@@ -113,7 +110,6 @@ impl Model {
         gateway.due_order_count += order_count;
         while gateway.due_order_count >= 1.0 {
             gateway.due_order_count -= 1.0;
-            gateway.admission.count_arrival();
             if gateway.admission.check_capacity(now_ms, 0, &Shares::default()).is_ok() {
                 gateway.admission.push_order(0, NULLIFIER);
                 gateway.arrival_times_ms.push_back(now_ms);
@@ -125,13 +121,12 @@ impl Model {
         for _ in gateway.admission.take_orders(now_ms, 0..VENUE_COUNT) {
             gateway.order_count += 1;
             let venue = (gateway.order_count % usize::from(VENUE_COUNT)) as VenueId;
-            gateway.admission.add_auction(now_ms);
+            gateway.admission.count_start(venue);
             let arrival_ms = gateway.arrival_times_ms.pop_front().unwrap();
             self.auctions.push_back(Attempt {
                 gateway_index,
                 venue,
                 arrival_ms,
-                sent_ms: now_ms,
                 matched_ms: now_ms + self.auction_ms,
             });
         }
@@ -148,7 +143,7 @@ fn refuse_the_excess_of_twice_the_capacity_and_then_recover() {
         model.offer_orders(capacity / 2, 5_000);
         let recovered = model.offer_orders(capacity / 2, 5_000);
 
-        assert!(onset.max_attempt_ms <= 2_600 && overload.late_count == 0, "{onset:?}, {overload:?}");
+        assert!(onset.max_attempt_ms <= 2_600 && overload.late_count == 0);
         assert!(onset.max_latency_ms <= 2_800, "{onset:?}");
         assert!(overload.refusal_count as u64 >= 55 * capacity * 99 / 100);
         assert!(overload.trade_count >= 55 * capacity * 99 / 100);
@@ -170,76 +165,6 @@ fn keep_the_throughput_in_an_overload_with_slow_dealers_or_a_slow_ledger() {
 
         assert!(overload.trade_count >= 30 * 10_000 * 95 / 100, "{overload:?}");
     }
-}
-
-#[test]
-fn hold_the_rate_of_each_second_at_three_times_the_capacity() {
-    for (auction_ms, round_trip_ms) in [(AUCTION_MS, 0), (250, 30), (600, 0), (1_100, 0)] {
-        let mut model = Model { auction_ms, round_trip_ms, ..Model::new(5_000, 400) };
-        model.offer_orders(3_000, 5_000);
-        model.offer_orders(15_000, 2_000);
-
-        let seconds = [(); 60].map(|()| model.offer_orders(15_000, 1_000));
-
-        let trade_counts = seconds.each_ref().map(|second| second.trade_count);
-        assert!(
-            trade_counts.iter().all(|count| *count >= 4_750),
-            "auction_ms {auction_ms}: {trade_counts:?}"
-        );
-        let max_attempt_ms = seconds[10..].iter().map(|second| second.max_attempt_ms).max().unwrap();
-        assert!(
-            max_attempt_ms <= auction_ms + 10 * round_trip_ms + 1_400,
-            "auction_ms {auction_ms}: max_attempt_ms {max_attempt_ms}"
-        );
-    }
-}
-
-#[test]
-fn keep_the_throughput_of_a_ledger_that_becomes_slower_than_a_period() {
-    let mut model = Model::new(5_000, 300);
-    model.offer_orders(15_000, 10_000);
-    model.ledger_latency_ms = 1_500;
-    model.offer_orders(15_000, 15_000);
-
-    let overload = model.offer_orders(15_000, 60_000);
-
-    assert!(overload.trade_count >= 60 * 5_000 * 90 / 100, "{overload:?}");
-}
-
-#[test]
-fn refuse_no_order_for_a_stall_of_a_ledger_that_keeps_producing_blocks() {
-    for (stall_ms, stalled_trades_per_second) in [(1_500, 10), (3_000, 10), (3_000, 2_000)] {
-        let mut model = Model::new(8_000, 400);
-        model.offer_orders(5_000, 5_000);
-        model.trades_per_second = stalled_trades_per_second;
-        let stalled = model.offer_orders(5_000, stall_ms);
-        model.trades_per_second = 8_000;
-
-        let (draining, recovered) =
-            (model.offer_orders(5_000, 2 * stall_ms + 2_000), model.offer_orders(5_000, 2_000));
-
-        assert_eq!((stalled.refusal_count, draining.refusal_count), (0, 0), "stall_ms {stall_ms}");
-        assert!(recovered.max_latency_ms <= 600, "stall_ms {stall_ms}: {recovered:?}");
-    }
-}
-
-#[test]
-fn refuse_no_order_behind_the_backlog_of_a_restart() {
-    let mut model = Model::new(10_000, 400);
-    model.offer_orders(5_000, 3_000);
-    let mut restarted = Model { now_ms: 15_000, ..Model::new(10_000, 400) };
-    for (index, gateway) in restarted.gateways.iter_mut().enumerate() {
-        let attempts = model.auctions.iter().chain(&model.matches);
-        gateway.admission.advance(15_000, 1, 0);
-        gateway.admission.require_credits(15_000);
-        gateway.admission.restore_rate(attempts.filter(|attempt| attempt.gateway_index == index).count());
-    }
-
-    let backlog = restarted.offer_orders(5_000 * 12_000 / STEP_MS, STEP_MS);
-    let (draining, recovered) = (restarted.offer_orders(5_000, 15_000), restarted.offer_orders(5_000, 2_000));
-
-    assert_eq!((backlog.refusal_count, draining.refusal_count), (0, 0));
-    assert!(recovered.max_latency_ms <= 600, "{recovered:?}");
 }
 
 #[test]
@@ -277,16 +202,13 @@ fn restore_the_throughput_after_the_ledger_becomes_slower_in_an_overload() {
 }
 
 #[test]
-fn limit_attempts_to_about_a_period_in_a_sustained_overload() {
+fn shorten_the_queue_of_a_fast_ledger_in_a_sustained_overload() {
     let mut model = Model::new(10_000, 200);
     model.offer_orders(20_000, 10_000);
 
     let overload = model.offer_orders(20_000, 20_000);
 
-    assert!(
-        overload.max_attempt_ms <= 1_100 && overload.trade_count >= 20 * 10_000 * 99 / 100,
-        "{overload:?}"
-    );
+    assert!(overload.max_attempt_ms <= 800 && overload.trade_count >= 20 * 10_000 * 99 / 100, "{overload:?}");
 }
 
 #[test]
@@ -362,7 +284,7 @@ fn avoid_a_venue_with_late_matches_only_while_other_trades_are_prompt() {
     admission.advance(MIN_PERIOD_MS, 1, 0);
     assert!(!admission.is_venue_late(MIN_PERIOD_MS, 0));
 
-    admission.record_ledger_latency(MIN_PERIOD_MS, 200);
+    admission.record_ledger_latency(MIN_PERIOD_MS, 1, 200);
 
     assert_eq!([0, 1].map(|venue| admission.is_venue_late(MIN_PERIOD_MS, venue)), [true, false]);
 }
@@ -373,7 +295,7 @@ fn refuse_only_the_account_whose_orders_keep_waiting_for_notes() {
     (0..MAX_LATE_NOTE_WAITERS)
         .for_each(|index| admission.add_note_waiter(0, 1, Nullifier([index as u8; 32])));
     admission.advance(MIN_PERIOD_MS, 1, 0);
-    admission.count_outcome(MIN_PERIOD_MS, 0, 0..0);
+    admission.count_outcome(MIN_PERIOD_MS, 0);
 
     assert_eq!(admission.check_capacity(MIN_PERIOD_MS, 1, &Shares::default()), Ok(()));
     assert_eq!(
@@ -403,10 +325,8 @@ fn accept_and_start_an_order_beside_another_members_backlog_from_an_outage() {
     (0..100_000).for_each(|_| admission.push_order(1, NULLIFIER));
     (0..1_000).for_each(|_| admission.push_retry(1, NULLIFIER));
     admission.advance(1_000, 1, 0);
-    admission.count_outcome(1_000, 0, 0..0);
+    admission.count_outcome(1_000, 0);
     admission.require_credits(1_000);
-    admission.grace_until_ms = 0;
-    admission.count_arrival();
 
     let has_capacity = |account| admission.check_capacity(1_000, account, &Shares::default()).is_ok();
     assert_eq!([1, 2].map(has_capacity), [false, true]);
@@ -422,16 +342,14 @@ fn create_late_burst() -> (Admission, Shares) {
         open_orders.add_item(1);
         admission.add_match(0, 0);
     }
-    admission.count_outcome(MIN_PERIOD_MS, 0, 0..0);
+    admission.count_outcome(MIN_PERIOD_MS, 0);
     admission.advance(MIN_PERIOD_MS, 1, 0);
-    (0..500).for_each(|_| admission.count_arrival());
     (admission, open_orders)
 }
 
 #[test]
 fn refuse_no_order_for_another_members_burst_until_the_rest_have_as_many_open() {
     let (mut admission, mut open_orders) = create_late_burst();
-    let max_queue_length = admission.compute_max_queue_length(MIN_PERIOD_MS);
     let mut count_accepted_orders = |account| {
         let accept_order = |_: &usize| {
             let is_accepted = admission.check_capacity(MIN_PERIOD_MS, account, &open_orders).is_ok();
@@ -444,8 +362,7 @@ fn refuse_no_order_for_another_members_burst_until_the_rest_have_as_many_open() 
         (0..1_000).take_while(accept_order).count()
     };
 
-    assert_eq!([1, 2].map(&mut count_accepted_orders), [max_queue_length, 500]);
-    assert!(max_queue_length < 100, "max_queue_length {max_queue_length}");
+    assert_eq!([1, 2].map(&mut count_accepted_orders), [MIN_QUEUE_LENGTH, 500]);
 }
 
 #[test]
