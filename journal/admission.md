@@ -1,7 +1,5 @@
 # Admission by credits
 
-A [window of attempts](attempt-window.md) has since replaced the credits and the rule for refusals. The detection of a full stage is as described here.
-
 **Problem.** A window on attempts followed the latency of trades: it shrank above 700 ms whatever the cause, started at 512, and
 tended to the same size on every gateway. At 2,300/s on `full`, 43% of orders were on time while 8 of 32 cores were idle.
 

@@ -1,5 +1,8 @@
 # A paced window of attempts in flight
 
+**This design is not used.** Commit `d81a36cf` has it with its tests, and the release admits orders by [credits](admission.md). It refused far fewer orders in a stall, but on [four sites](where-the-time-goes.md) it settled no more
+of 15,000 orders a second. After a power loss it accepted the outage's orders, so the backlog lasted 8 s longer, and in one of two runs 419 accepted orders expired. Two tests had also needed looser bounds.
+
 ## Problem
 
 Under [credits](admission.md), the settled rate of an overload oscillated, a stall of 2 s refused orders below the capacity, and a machine that lost half of its CPU time could collapse.

@@ -20,3 +20,4 @@ Any change of timing reschedules a seed, so both of these causes are known issue
 
 **9603043** expires a tradable order. The best dealer quotes 1.3 to 3.8 s late and misfunds its award in all six attempts. The fourth waives it only as it ends, and the last two not at all, while some members also report a correct dealer.
 Why they do not was not traced. `fc599e95` has another schedule and passes, so it is not known whether the cause is new.
+**9605142** and **9606770** have such a dealer too. In their last attempts it is waived 1 to 1.3 s after its late quote, when its rivals' quotes have expired.
