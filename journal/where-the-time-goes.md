@@ -4,6 +4,9 @@
 the limit? Does the network keep 5,000 orders a second on time through the loss of a site? Which thread or link ends first as the rate rises?
 Do warm takeovers, the dealers' windows and the fix of split views bring the recovery from a site's loss under 3 s?
 
+**The next questions, for `fc599e95` and its successor.** Does the latency at 5,000/s grow over 300 s, or did stolen CPU explain the long runs? With real delays, what do orders wait for
+after the loss of a site, a power loss of every machine, three times the load, or 50,000 challenges at once? One machine carries under 5,000/s, and cannot lose unsynced writes.
+
 **Answer: the aim of 99.9% on time from 3 s after a site's loss was not reached.** With 5% of the CPU time stolen by the host, a run of 70 s reached 99.3%, and 99.96% from 4 s on.
 Two runs of 330 s, with 12% and 11% stolen, reached 82% and 39%. The second also left one gateway without an active replica for good.
 
