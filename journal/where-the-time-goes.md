@@ -4,6 +4,9 @@
 Does the latency at 5,000 orders a second grow over 300 s, or did stolen CPU explain the earlier long runs? What do orders wait for after the loss of a site, a power loss
 of every machine, three times the load, or 50,000 challenges at once? One machine carries under 5,000/s, and cannot lose unsynced writes.
 
+**Answer.** On quiet machines 5,000/s are 99.99% on time for 300 s, at 1.3 times the limit, and the latency does not grow. Steal explains the slower runs.
+`sellout`, 13,000/s and the recovery from a power loss [miss their aims](#what-stands-in-the-way).
+
 ## Method
 
 Profile `full` with three replicas is 355 processes. They ran on 40 virtual machines (AMD EPYC with IFMA) in four sites, 30 ms apart by round trip, with an MTU of 60,000.
@@ -11,10 +14,11 @@ Each site has four settlement machines of 6 cores, and three venue and three gat
 The venues' first coordinators are spread over all sites, and each shares a site with its first prover. The driver has its own machine, with no delay to any site, and also reaches a site that is cut off.
 That site had the active replica of the busiest dealer. Clocks were set to the driver's before each run, and `tcp_rmem` as the operator's guide says.
 
-Each run has a new network, default settings and a new seed. The workload is the generator's default, unless it is `sellout`. A reference checker read every run's trades and balances; `vireo check` was not run.
+Each run has a new network, default settings and a new seed. The workload is the generator's default, unless it is `sellout`, whose best dealer then gets the separate machines. Clients drop refused orders, except there and with challenges.
+A reference checker read every run's trades and balances; `vireo check` was not run.
 Latencies are net of the dealers' think time and of a claim's window of 20 s, and on time means within 1 s. Builds are release builds without LTO.
 
-**These are not clean timing results,** since every run lost over 3% to steal. Traffic passes through tunnels, which use the machines' cores and carried at most 1 Gbit/s from one machine.
+**Most runs are not clean timing results,** since they lost over 3% to steal. Each has its share. Traffic passes through tunnels, which use the machines' cores and carried at most 1 Gbit/s from one machine.
 
 ```sh
 vireo network create --directory net --hosts hosts.toml --workload workload --profile full
@@ -37,9 +41,80 @@ three quarters, and one to the last of three dealers in full. A commit on two re
 
 That is 340 ms for a proven trade, and 90 ms more for a claim's last receipt. Without replicas, and with every member beside its venue's leaders, five round trips would remain: about 165 ms.
 
-## Before: `fc599e95`, 5,000 orders a second for 300 s
+## Before and after: 5,000 orders a second for 300 s
 
-All 1,500,000 orders settled at the best quote, and the checker found no violation. **97.6% were on time.** The host stole 10.5%, and 40% of the worst machine. The table covers seconds 10 to 300.
+`fc599e95` (old) and `e4d6e674` (new) ran one after the other on the same machines, of which the host stole 2.7% and 4.3%. In both, all 1,500,000 orders settled at the best quote.
+**99.993% and 99.987% were on time.** The checker found no violation in the old run, and 13 short windows in the new one. The table covers seconds 10 to 300.
+
+| ms | limit | old: p50 | p90 | p99 | slowest | new: p50 | p90 | p99 | slowest | mean of its slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **Proven trade** | **340** | **479** | 525 | 587 | 1,013 | **441** | 484 | 624 | 1,129 | |
+| **Claim** | **430** | **597** | 649 | 709 | 1,508 | **551** | 604 | 712 | 1,216 | |
+| Due to acknowledged | 33 | 50 | 63 | 77 | 191 | 44 | 55 | 109 | 349 | 95 |
+| To the last quote | 29 | 38 | 51 | 66 | 986 | 34 | 43 | 69 | 542 | 75 |
+| To the block's proposal | 211 | 299 | 336 | 380 | 587 | 275 | 307 | 362 | 742 | 370 |
+| To the first receipt | 67 | 91 | 102 | 119 | 346 | 87 | 98 | 143 | 469 | 120 |
+| To a claim's last receipt | 90 | 117 | 144 | 169 | 374 | 111 | 138 | 177 | 523 | 122 |
+
+A proven trade's median fell from 1.41 to **1.30 times the limit,** which is 2.7 times the 165 ms of a design without replicas. [The trade's path](trade-path.md) and [settlement](settlement-latency.md) have each change's gain.
+**The machines mostly waited,** for messages and timers, and hardly for the disk. Each cell is old / new.
+
+| Machines | computing | kernel: sending, disk and scheduling | tunnels, devices and the measurement | stolen | idle | most Mbit/s sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 for settlement | 13 / 14% | 3 / 4% | 11 / 13% | 2 / 5% | 72 / 64% | 27 / 31 |
+| 12 for venues | 11 / 10% | 3 / 3% | 12 / 11% | 2 / 3% | 71 / 74% | 315 / 342 |
+| 12 for gateways | 13 / 17% | 5 / 7% | 12 / 14% | 3 / 5% | 66 / 57% | 171 / 183 |
+
+| Role | cores of all its processes | of those, threads that write logs | its busiest thread runs | that thread waits for the disk | for input or a timer | mean sync, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Settlement | 14.4 / 16.9 | 0.3 / 0.6 | 32 / 38% | 3 / 4% | 62 / 52% | 0.5 / 0.6 |
+| Decision | 9.1 / 8.6 | 0.6 / 0.5 | 29 / 44% | 0% | 71 / 53% | 0.7 / 0.8 |
+| Instruction | 4.5 / 3.6 | | 17 / 15% | 0% | 82 / 84% | |
+| Dealers' gateways | 12.0 / 16.0 | 1.8 / 2.6 | 43 / 47% | 0% | 57 / 54% | 0.5 / 0.6 |
+| Clients' gateways | 5.0 / 6.4 | 0.8 / 1.1 | 29 / 35% | 0% | 67 / 58% | 0.6 / 0.6 |
+
+**The gain costs 14% more CPU time and more memory.** Gateways sync twice as often. After 300 s the largest dealer's gateway had 1,067 MiB, against 521, and the largest client's 618, against 497.
+
+**Why the last ones were last:** a slower machine. In the new run, 196 of the 200 late orders were due in the fifth minute, when one gateway machine lost 35% to steal. It had the last dealer of 41% of the slowest 1%,
+against 4% of all orders. In the old run, 72% of the slowest 1% went through one venue, whose coordinator had the machine with the most steal. The medians of the five minutes are within 10 ms of each other in both runs.
+
+Three pairs of 15 s then alternated. They include the network's first seconds, and the checker passed each. The new build was faster in every pair.
+
+| Pair | old: proven p50 / p99 | claim | on time | stolen | new: proven p50 / p99 | claim | on time | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 516 / 772 | 619 / 874 | 99.70% | 5.1% | 437 / 620 | 533 / 700 | 99.93% | 4.2% |
+| 2 | 482 / 669 | 581 / 771 | 99.79% | 3.2% | 453 / 659 | 554 / 736 | 99.90% | 5.3% |
+| 3 | 512 / 764 | 613 / 854 | 99.69% | 5.2% | 476 / 678 | 572 / 777 | 99.84% | 7.5% |
+
+## The limits, before and after
+
+These ran on the same machines, except one that was replaced. The share that the host stole is in parentheses. No trade had a wrong price or balance, and no bond was lost.
+The checker reported refused and expired orders as missing, and short windows where a claim's first receipt reached the client late.
+
+| Case | `fc599e95` | `e4d6e674` |
+| --- | --- | --- |
+| 5,000/s, a site cut off at second 28 | Run only [with more steal](#the-limits-of-fc599e95): as before after 4.5 s, with successors active after 1.4 to 2.8 s (10%) | None refused. Successors are active after 1.3 to 1.8 s. **40 orders were late from 2.5 to 3.5 s after the cut,** and 0.006% in the next 18 s. In the last 41 s 3.7% were late, while a gateway machine lost up to 59% (5.1%). |
+| 15,000/s offered for 60 s | 12,000/s in the last 20 s, and 93% of that in the worst 5 s. 5.2% refused, none expired (5.7%). | **11,000/s,** and 93% of that in the worst 5 s. 9.3% refused, none expired (5.4%, and 56% of a gateway machine). |
+| 5,000/s, a power loss of every machine for 12 to 14 s | 75,945 refused, the last due 9 s after the restart. Gateways are active after 3.2 to 6.4 s. All are on time again after 12 s (2.6%). | 5,544 refused, **the last due 9 s after the restart.** Gateways are active after 2.7 to 5.0 s. The orders of the outage are now accepted, so **all are on time again only after 20 s** (2.9%). |
+| The same on slow machines | The last refusal after 9.5 s, and none expired (13%, on other machines) | **419 accepted orders expired,** all of them due just before the loss. Refusals went on until the orders ended, 23 s after the restart (6.3%, and over 30% of the driver and three machines). |
+| 2,650/s, 50,000 claims challenged at once | Run only with more steal: p99 of 1.9 s in the worst second (9%) | **p99 of 1.4 s** in the worst second, and as before after 3 s (4.8%). With 62% of the driver stolen it was 4.5 s (7.1%). |
+| `sellout` at 5,000/s for 40 s | 97.2% of the orders and 98.6% of the trades on time, p50 528 / 635 ms (4.5%) | 97.9% of the orders and **99.0% of the trades** on time, p50 493 / 602 ms (8.6%). With 61% of the driver stolen, 96.7% and 98.0% (5.5%). |
+
+No rate above 5,000/s, no `sellout` and no run with a site gone lasted 300 s. 13,000/s was not run.
+
+## What stands in the way
+
+1. **The settling of claims, above about 11,000/s.** Both builds carry 15,000/s for the first window of 20 s, and then fall. A first receipt then takes 435 ms at p50 and 3 s at p99 from its block's proposal, with no thread over 60% busy.
+   Backups repeat 3,000 orders a second, and the slowest 1% wait over 20 s for their acknowledgement. What the receipts wait for was not traced.
+2. **A slow machine at a gateway cannot be left out,** least of all with a site gone. The old build was 99.99% on time with 2.7% stolen, and 97.6% with 10.5%.
+3. **A takeover takes 1.3 to 1.8 s,** and its backlog 1 s more, so [a site's loss](site-loss.md) is at the edge of 3 s and far from 1 s.
+4. **The backlog after [a power loss](power-loss.md).** It drains at about 14,000/s, and the orders that were in an auction at the loss do not all end before their default lifetime does.
+5. **`sellout` misses 99.9%.** Orders are late while awards pass to the next dealer, and the best dealer's one thread is 60% busy.
+6. **22 sequential hops between sites.** The limit is three quarters of the median. Six hops are the three commits of gateways.
+
+## With more steal: `fc599e95` on other machines
+
+These runs came first, and chose what to change. At 5,000/s for 300 s, all 1,500,000 orders settled at the best quote, and the checker found no violation. **97.6% were on time.** The host stole 10.5%, and 40% of the worst machine. The table covers seconds 10 to 300.
 
 | ms | limit | p50 | p90 | p99 | slowest | mean of the slowest 1% |
 | --- | --- | --- | --- | --- | --- | --- |
