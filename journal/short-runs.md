@@ -1,7 +1,7 @@
 # Short runs that the manual once reported as rates
 
 The manual listed these runs, of 12 to 70 s but for two. A longer one then showed that they do not hold: 3,500 orders/s, on time in three runs of 15 s, was 60.8% on time over 300 s
-(one run, 1.6% steal, 91.1% settled at the best quote, p99 3.1 s, no checker). The manual therefore claims no rate. "This release" below is the code before the fixes that followed `312cf5e5`.
+(one run, 1.6% steal, 91.1% settled at the best quote, p99 3.1 s, no checker). [Later runs](one-machine.md) found no cost that grows with time. "This release" below is the code before the fixes that followed `312cf5e5`.
 
 ## One machine
 

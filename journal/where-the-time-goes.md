@@ -7,6 +7,8 @@ of every machine, three times the load, or 50,000 challenges at once? One machin
 **Answer.** On quiet machines 5,000/s are 99.99% on time for 300 s, at 1.3 times the limit, and the latency does not grow. Steal explains the slower runs.
 `sellout`, 13,000/s and the recovery from a power loss [miss their aims](#what-stands-in-the-way).
 
+The new build below, `e4d6e674`, has a [window of attempts](attempt-window.md) that was removed because of these runs. It acts only once a stage is full, so the rows of an overload or a fault can differ without it.
+
 ## Method
 
 Profile `full` with three replicas is 355 processes. They ran on 40 virtual machines (AMD EPYC with IFMA) in four sites, 30 ms apart by round trip, with an MTU of 60,000.
@@ -192,7 +194,7 @@ They ran on 37 to 45 machines with an MTU of 1,500, where the tunnels carried 65
 
 ## One machine
 
-Release builds of `fabc5773` (old) and `9b9ae515` (new) alternated for three rounds on a virtual AMD EPYC with 32 threads and AVX2 only. Each executable generated its own workloads, with a new seed
+[Later runs](one-machine.md) have their own file. Release builds of `fabc5773` (old) and `9b9ae515` (new) alternated for three rounds on a virtual AMD EPYC with 32 threads and AVX2 only. Each executable generated its own workloads, with a new seed
 for each round and rate, and a window of 3 s. They last 12 s at 100/s, 20 s at 2,500/s and 15 s above. Both replayed the same sellouts, of 20 s with a window of 20 s.
 
 The lines are the output of `benchmarks/replay-line.sh`, in the order of the runs. Latencies are p50/p99 in ms, `cpu` is ms a trade with the driver's, and `MiB` is the peak of a settlement, decision and
